@@ -356,10 +356,13 @@ func (x *Delta) GetChecksum() uint32 {
 type JobsPatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Of the JobsState without its queues and tables.
-	Header        *Delta        `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	Queues        []*QueuePatch `protobuf:"bytes,2,rep,name=queues,proto3" json:"queues,omitempty"`
-	Tables        []*TablePatch `protobuf:"bytes,3,rep,name=tables,proto3" json:"tables,omitempty"`
-	Pruned        []*TableList  `protobuf:"bytes,4,rep,name=pruned,proto3" json:"pruned,omitempty"`
+	Header *Delta        `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Queues []*QueuePatch `protobuf:"bytes,2,rep,name=queues,proto3" json:"queues,omitempty"`
+	Tables []*TablePatch `protobuf:"bytes,3,rep,name=tables,proto3" json:"tables,omitempty"`
+	Pruned []*TableList  `protobuf:"bytes,4,rep,name=pruned,proto3" json:"pruned,omitempty"`
+	// Both or neither, and only while an order is not final. The header then leaves those lists out, before and after.
+	Revocables    *ListPatch `protobuf:"bytes,490,opt,name=revocables,proto3" json:"revocables,omitempty"`
+	Erasures      *ListPatch `protobuf:"bytes,491,opt,name=erasures,proto3" json:"erasures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -422,6 +425,64 @@ func (x *JobsPatch) GetPruned() []*TableList {
 	return nil
 }
 
+func (x *JobsPatch) GetRevocables() *ListPatch {
+	if x != nil {
+		return x.Revocables
+	}
+	return nil
+}
+
+func (x *JobsPatch) GetErasures() *ListPatch {
+	if x != nil {
+		return x.Erasures
+	}
+	return nil
+}
+
+type ListPatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pieces        []*ListPatch_Piece     `protobuf:"bytes,1,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPatch) Reset() {
+	*x = ListPatch{}
+	mi := &file_keelson_log_v1_effects_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPatch) ProtoMessage() {}
+
+func (x *ListPatch) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_effects_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPatch.ProtoReflect.Descriptor instead.
+func (*ListPatch) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_effects_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ListPatch) GetPieces() []*ListPatch_Piece {
+	if x != nil {
+		return x.Pieces
+	}
+	return nil
+}
+
 type QueuePatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its place among the queues of the JobsState.
@@ -440,7 +501,7 @@ type QueuePatch struct {
 
 func (x *QueuePatch) Reset() {
 	*x = QueuePatch{}
-	mi := &file_keelson_log_v1_effects_proto_msgTypes[5]
+	mi := &file_keelson_log_v1_effects_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +513,7 @@ func (x *QueuePatch) String() string {
 func (*QueuePatch) ProtoMessage() {}
 
 func (x *QueuePatch) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_effects_proto_msgTypes[5]
+	mi := &file_keelson_log_v1_effects_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +526,7 @@ func (x *QueuePatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueuePatch.ProtoReflect.Descriptor instead.
 func (*QueuePatch) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_effects_proto_rawDescGZIP(), []int{5}
+	return file_keelson_log_v1_effects_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *QueuePatch) GetPlace() uint32 {
@@ -524,7 +585,7 @@ type TablePatch struct {
 
 func (x *TablePatch) Reset() {
 	*x = TablePatch{}
-	mi := &file_keelson_log_v1_effects_proto_msgTypes[6]
+	mi := &file_keelson_log_v1_effects_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +597,7 @@ func (x *TablePatch) String() string {
 func (*TablePatch) ProtoMessage() {}
 
 func (x *TablePatch) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_effects_proto_msgTypes[6]
+	mi := &file_keelson_log_v1_effects_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +610,7 @@ func (x *TablePatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TablePatch.ProtoReflect.Descriptor instead.
 func (*TablePatch) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_effects_proto_rawDescGZIP(), []int{6}
+	return file_keelson_log_v1_effects_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TablePatch) GetName() string {
@@ -592,7 +653,7 @@ type TimelinePatch struct {
 
 func (x *TimelinePatch) Reset() {
 	*x = TimelinePatch{}
-	mi := &file_keelson_log_v1_effects_proto_msgTypes[7]
+	mi := &file_keelson_log_v1_effects_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +665,7 @@ func (x *TimelinePatch) String() string {
 func (*TimelinePatch) ProtoMessage() {}
 
 func (x *TimelinePatch) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_effects_proto_msgTypes[7]
+	mi := &file_keelson_log_v1_effects_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +678,7 @@ func (x *TimelinePatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelinePatch.ProtoReflect.Descriptor instead.
 func (*TimelinePatch) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_effects_proto_rawDescGZIP(), []int{7}
+	return file_keelson_log_v1_effects_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TimelinePatch) GetPlace() uint32 {
@@ -652,7 +713,7 @@ type TableList struct {
 
 func (x *TableList) Reset() {
 	*x = TableList{}
-	mi := &file_keelson_log_v1_effects_proto_msgTypes[8]
+	mi := &file_keelson_log_v1_effects_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +725,7 @@ func (x *TableList) String() string {
 func (*TableList) ProtoMessage() {}
 
 func (x *TableList) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_effects_proto_msgTypes[8]
+	mi := &file_keelson_log_v1_effects_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +738,7 @@ func (x *TableList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableList.ProtoReflect.Descriptor instead.
 func (*TableList) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_effects_proto_rawDescGZIP(), []int{8}
+	return file_keelson_log_v1_effects_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TableList) GetNumber() uint32 {
@@ -705,7 +766,7 @@ type Hidden_Output struct {
 
 func (x *Hidden_Output) Reset() {
 	*x = Hidden_Output{}
-	mi := &file_keelson_log_v1_effects_proto_msgTypes[9]
+	mi := &file_keelson_log_v1_effects_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +778,7 @@ func (x *Hidden_Output) String() string {
 func (*Hidden_Output) ProtoMessage() {}
 
 func (x *Hidden_Output) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_effects_proto_msgTypes[9]
+	mi := &file_keelson_log_v1_effects_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +826,7 @@ type Patch_Record struct {
 
 func (x *Patch_Record) Reset() {
 	*x = Patch_Record{}
-	mi := &file_keelson_log_v1_effects_proto_msgTypes[10]
+	mi := &file_keelson_log_v1_effects_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +838,7 @@ func (x *Patch_Record) String() string {
 func (*Patch_Record) ProtoMessage() {}
 
 func (x *Patch_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_effects_proto_msgTypes[10]
+	mi := &file_keelson_log_v1_effects_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,6 +871,67 @@ func (x *Patch_Record) GetLabel() []byte {
 func (x *Patch_Record) GetValue() []byte {
 	if x != nil {
 		return x.Value
+	}
+	return nil
+}
+
+// Some records of the earlier list, or else one new one.
+type ListPatch_Piece struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint32                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Count         uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	Record        []byte                 `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPatch_Piece) Reset() {
+	*x = ListPatch_Piece{}
+	mi := &file_keelson_log_v1_effects_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPatch_Piece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPatch_Piece) ProtoMessage() {}
+
+func (x *ListPatch_Piece) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_effects_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPatch_Piece.ProtoReflect.Descriptor instead.
+func (*ListPatch_Piece) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_effects_proto_rawDescGZIP(), []int{5, 0}
+}
+
+func (x *ListPatch_Piece) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *ListPatch_Piece) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *ListPatch_Piece) GetRecord() []byte {
+	if x != nil {
+		return x.Record
 	}
 	return nil
 }
@@ -853,12 +975,22 @@ const file_keelson_log_v1_effects_proto_rawDesc = "" +
 	"\x05Delta\x12\x14\n" +
 	"\x05steps\x18\x01 \x03(\rR\x05steps\x12\x1a\n" +
 	"\bliterals\x18\x02 \x01(\fR\bliterals\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xd5\x01\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xc9\x02\n" +
 	"\tJobsPatch\x12-\n" +
 	"\x06header\x18\x01 \x01(\v2\x15.keelson.log.v1.DeltaR\x06header\x122\n" +
 	"\x06queues\x18\x02 \x03(\v2\x1a.keelson.log.v1.QueuePatchR\x06queues\x122\n" +
 	"\x06tables\x18\x03 \x03(\v2\x1a.keelson.log.v1.TablePatchR\x06tables\x121\n" +
-	"\x06pruned\x18\x04 \x03(\v2\x19.keelson.log.v1.TableListR\x06pruned\"\x9a\x01\n" +
+	"\x06pruned\x18\x04 \x03(\v2\x19.keelson.log.v1.TableListR\x06pruned\x12:\n" +
+	"\n" +
+	"revocables\x18\xea\x03 \x01(\v2\x19.keelson.log.v1.ListPatchR\n" +
+	"revocables\x126\n" +
+	"\berasures\x18\xeb\x03 \x01(\v2\x19.keelson.log.v1.ListPatchR\berasures\"\x8f\x01\n" +
+	"\tListPatch\x127\n" +
+	"\x06pieces\x18\x01 \x03(\v2\x1f.keelson.log.v1.ListPatch.PieceR\x06pieces\x1aI\n" +
+	"\x05Piece\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\rR\x04from\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\x12\x16\n" +
+	"\x06record\x18\x03 \x01(\fR\x06record\"\x9a\x01\n" +
 	"\n" +
 	"QueuePatch\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\rR\x05place\x12\x14\n" +
@@ -893,50 +1025,55 @@ func file_keelson_log_v1_effects_proto_rawDescGZIP() []byte {
 	return file_keelson_log_v1_effects_proto_rawDescData
 }
 
-var file_keelson_log_v1_effects_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_keelson_log_v1_effects_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_keelson_log_v1_effects_proto_goTypes = []any{
-	(*Effects)(nil),       // 0: keelson.log.v1.Effects
-	(*Hidden)(nil),        // 1: keelson.log.v1.Hidden
-	(*Patch)(nil),         // 2: keelson.log.v1.Patch
-	(*Delta)(nil),         // 3: keelson.log.v1.Delta
-	(*JobsPatch)(nil),     // 4: keelson.log.v1.JobsPatch
-	(*QueuePatch)(nil),    // 5: keelson.log.v1.QueuePatch
-	(*TablePatch)(nil),    // 6: keelson.log.v1.TablePatch
-	(*TimelinePatch)(nil), // 7: keelson.log.v1.TimelinePatch
-	(*TableList)(nil),     // 8: keelson.log.v1.TableList
-	(*Hidden_Output)(nil), // 9: keelson.log.v1.Hidden.Output
-	(*Patch_Record)(nil),  // 10: keelson.log.v1.Patch.Record
-	(*Span)(nil),          // 11: keelson.log.v1.Span
-	(*RowDelete)(nil),     // 12: keelson.log.v1.RowDelete
-	(*Mark)(nil),          // 13: keelson.log.v1.Mark
-	(*Stretch)(nil),       // 14: keelson.log.v1.Stretch
+	(*Effects)(nil),         // 0: keelson.log.v1.Effects
+	(*Hidden)(nil),          // 1: keelson.log.v1.Hidden
+	(*Patch)(nil),           // 2: keelson.log.v1.Patch
+	(*Delta)(nil),           // 3: keelson.log.v1.Delta
+	(*JobsPatch)(nil),       // 4: keelson.log.v1.JobsPatch
+	(*ListPatch)(nil),       // 5: keelson.log.v1.ListPatch
+	(*QueuePatch)(nil),      // 6: keelson.log.v1.QueuePatch
+	(*TablePatch)(nil),      // 7: keelson.log.v1.TablePatch
+	(*TimelinePatch)(nil),   // 8: keelson.log.v1.TimelinePatch
+	(*TableList)(nil),       // 9: keelson.log.v1.TableList
+	(*Hidden_Output)(nil),   // 10: keelson.log.v1.Hidden.Output
+	(*Patch_Record)(nil),    // 11: keelson.log.v1.Patch.Record
+	(*ListPatch_Piece)(nil), // 12: keelson.log.v1.ListPatch.Piece
+	(*Span)(nil),            // 13: keelson.log.v1.Span
+	(*RowDelete)(nil),       // 14: keelson.log.v1.RowDelete
+	(*Mark)(nil),            // 15: keelson.log.v1.Mark
+	(*Stretch)(nil),         // 16: keelson.log.v1.Stretch
 }
 var file_keelson_log_v1_effects_proto_depIdxs = []int32{
 	1,  // 0: keelson.log.v1.Effects.hidden:type_name -> keelson.log.v1.Hidden
 	2,  // 1: keelson.log.v1.Effects.patch:type_name -> keelson.log.v1.Patch
-	11, // 2: keelson.log.v1.Hidden.span:type_name -> keelson.log.v1.Span
-	12, // 3: keelson.log.v1.Hidden.delete:type_name -> keelson.log.v1.RowDelete
-	9,  // 4: keelson.log.v1.Hidden.output:type_name -> keelson.log.v1.Hidden.Output
+	13, // 2: keelson.log.v1.Hidden.span:type_name -> keelson.log.v1.Span
+	14, // 3: keelson.log.v1.Hidden.delete:type_name -> keelson.log.v1.RowDelete
+	10, // 4: keelson.log.v1.Hidden.output:type_name -> keelson.log.v1.Hidden.Output
 	3,  // 5: keelson.log.v1.Patch.summary:type_name -> keelson.log.v1.Delta
 	3,  // 6: keelson.log.v1.Patch.roster:type_name -> keelson.log.v1.Delta
 	4,  // 7: keelson.log.v1.Patch.jobs:type_name -> keelson.log.v1.JobsPatch
-	10, // 8: keelson.log.v1.Patch.ids:type_name -> keelson.log.v1.Patch.Record
-	13, // 9: keelson.log.v1.Patch.marks:type_name -> keelson.log.v1.Mark
+	11, // 8: keelson.log.v1.Patch.ids:type_name -> keelson.log.v1.Patch.Record
+	15, // 9: keelson.log.v1.Patch.marks:type_name -> keelson.log.v1.Mark
 	3,  // 10: keelson.log.v1.JobsPatch.header:type_name -> keelson.log.v1.Delta
-	5,  // 11: keelson.log.v1.JobsPatch.queues:type_name -> keelson.log.v1.QueuePatch
-	6,  // 12: keelson.log.v1.JobsPatch.tables:type_name -> keelson.log.v1.TablePatch
-	8,  // 13: keelson.log.v1.JobsPatch.pruned:type_name -> keelson.log.v1.TableList
-	3,  // 14: keelson.log.v1.TablePatch.record:type_name -> keelson.log.v1.Delta
-	7,  // 15: keelson.log.v1.TablePatch.timelines:type_name -> keelson.log.v1.TimelinePatch
-	11, // 16: keelson.log.v1.TimelinePatch.cut:type_name -> keelson.log.v1.Span
-	14, // 17: keelson.log.v1.TimelinePatch.put:type_name -> keelson.log.v1.Stretch
-	12, // 18: keelson.log.v1.Hidden.Output.deletes:type_name -> keelson.log.v1.RowDelete
-	11, // 19: keelson.log.v1.Hidden.Output.expired:type_name -> keelson.log.v1.Span
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	6,  // 11: keelson.log.v1.JobsPatch.queues:type_name -> keelson.log.v1.QueuePatch
+	7,  // 12: keelson.log.v1.JobsPatch.tables:type_name -> keelson.log.v1.TablePatch
+	9,  // 13: keelson.log.v1.JobsPatch.pruned:type_name -> keelson.log.v1.TableList
+	5,  // 14: keelson.log.v1.JobsPatch.revocables:type_name -> keelson.log.v1.ListPatch
+	5,  // 15: keelson.log.v1.JobsPatch.erasures:type_name -> keelson.log.v1.ListPatch
+	12, // 16: keelson.log.v1.ListPatch.pieces:type_name -> keelson.log.v1.ListPatch.Piece
+	3,  // 17: keelson.log.v1.TablePatch.record:type_name -> keelson.log.v1.Delta
+	8,  // 18: keelson.log.v1.TablePatch.timelines:type_name -> keelson.log.v1.TimelinePatch
+	13, // 19: keelson.log.v1.TimelinePatch.cut:type_name -> keelson.log.v1.Span
+	16, // 20: keelson.log.v1.TimelinePatch.put:type_name -> keelson.log.v1.Stretch
+	14, // 21: keelson.log.v1.Hidden.Output.deletes:type_name -> keelson.log.v1.RowDelete
+	13, // 22: keelson.log.v1.Hidden.Output.expired:type_name -> keelson.log.v1.Span
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_effects_proto_init() }
@@ -952,7 +1089,7 @@ func file_keelson_log_v1_effects_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_effects_proto_rawDesc), len(file_keelson_log_v1_effects_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -50,6 +50,11 @@ func (v *View) PatchSince(since Watermark, base *View) *logpb.JobsPatch {
 		patch.Header, base = cow.Diff(nil, header), &View{}
 	} else if !cow.Identical(base.withoutTables(), v.withoutTables()) {
 		before, _ := base.store()
+		if len(v.revocables) > 0 { // Days of orders are too many to encode for each batch.
+			patch.Revocables = cow.DiffList(base.revocables, v.revocables, (*logpb.Revocable).GetIndex)
+			patch.Erasures = cow.DiffList(base.erasures, v.erasures, func(e *logpb.Erasure) uint64 { return e.Delete.Index })
+			before.Revocables, before.Erasures, header.Revocables, header.Erasures = nil, nil, nil, nil
+		}
 		patch.Header = cow.Diff(before, header)
 	}
 	for i, name := range queueNames(header, len(queues)) {
@@ -84,9 +89,21 @@ func (v *View) withoutTables() *View {
 
 // Patch returns the state that a patch makes of this one, which must no longer be used.
 func (s *State) Patch(patch *logpb.JobsPatch) (_ *State, err error) {
+	revocables, erasures := s.revocables, s.erasures
+	if patch.GetRevocables() != nil {
+		s.revocables, s.erasures = nil, nil
+	}
 	if patch.GetHeader() != nil {
 		if s, err = s.withHeader(patch.GetHeader()); err != nil {
 			return nil, fmt.Errorf("the jobs: %w", err)
+		}
+	}
+	if patch.GetRevocables() != nil {
+		if s.revocables, err = cow.PatchList(revocables, patch.GetRevocables()); err != nil {
+			return nil, fmt.Errorf("the orders that are not final: %w", err)
+		}
+		if s.erasures, err = cow.PatchList(erasures, patch.GetErasures()); err != nil {
+			return nil, fmt.Errorf("the open deletes: %w", err)
 		}
 	}
 	for _, p := range patch.GetQueues() {
