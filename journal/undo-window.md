@@ -29,3 +29,9 @@ It lived in ten packages, had [five mechanisms for its deadline](undo-promises.m
 - The model had to learn that a rollup may lack points, though not where it claims to be whole, between an undo and its next landing. The replay had gone back to the old files.
 - The replay could undo more orders whose successors built on them, such as the first of two changes of one retention. Those are now refused until both are named.
 - A merge cannot join rows from before and after a delete that would match both. Telling them apart would need an index in each row.
+
+## What is left
+
+- **The aim of 100,000 hidden deletes at a fifth more cost is missed.** At 20,000, on ten tables and a crowded machine, a query went from 2 ms to between 6 and 14, and a writer from 100 MB to 440 MB with no limit on its memory. Writes kept their speed. Every listing gives each file all the deletes that may touch it, and a table's record is encoded whole whenever it changes. Both want the deletes indexed by tag, and stored in chunks.
+- **The log and the checkpoints keep a delete's tag values.** A restore that goes back, a copy and an adoption all repeat a delete by them, so a keyed hash would have to do for each of those.
+- **A backup's list of tables can miss one** that was made, and emptied by a client's own removals, in the seconds between the backup's state and its hold.
