@@ -417,3 +417,22 @@ func TestAMinuteThatIsRevisedSoonCostsTheFoldAboveNoRecount(t *testing.T) {
 		c.equal("the follower's, which has yet to read the last", len(follower.answers("range data/minutes")), minutes-1)
 	})
 }
+
+func TestOnlyAnHeirFoldsAndAnyOtherWriterStillMakesTheWindow(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		var chosen atomic.Bool
+		heirIf := func(heir *atomic.Bool) func(*node) { return func(n *node) { n.heir = heir.Load } }
+		c.rollUp("raw", "sums", time.Minute)
+		c.elect(using(foldingToy{}), heirIf(new(atomic.Bool)))
+		heir, other := c.writer("heir", using(foldingToy{}), heirIf(&chosen)), c.writer("other", using(foldingToy{}), heirIf(new(atomic.Bool)))
+		c.feed(30 * time.Second)
+		chosen.Store(true)
+		c.feed(20 * time.Second)
+		c.equal("the heir's reads", len(heir.answers("range data/raw")), 50)
+		c.equal("the other's", len(other.answers("range data/raw")), 0)
+		sleepUntil(time.Minute - time.Millisecond)
+		other.lead()
+		c.awaitSum(50)
+		c.equal("its reads as the leader", len(other.answers("range data/raw")), 50)
+	})
+}

@@ -46,7 +46,7 @@ func (w *Runner) folding(ctx context.Context) context.Context {
 }
 
 // KeepFolds has the busy windows summed as they fill, until ctx ends. A writer must run it whether or not it leads, so
-// a term begins with the sums that the last one had. It only reads, and belongs to no term's progress: a follower whose
+// that an heir begins its term with the sums that the last one had. It only reads, and belongs to no term's progress: a follower whose
 // folds fall behind is merely cold.
 func (w *Runner) KeepFolds(ctx context.Context) error {
 	if _, folds := guard.As[model.Folder](w.deps.Executor); !folds {
@@ -58,7 +58,11 @@ func (w *Runner) KeepFolds(ctx context.Context) error {
 		if err != nil {
 			break
 		}
-		w.folds.Follow(view)
+		if w.deps.FoldsAll || w.deps.Heir == nil || w.deps.Heir() || w.terms.Load() > 0 {
+			w.folds.Follow(view)
+		} else {
+			w.folds.Rest()
+		}
 		warmth := w.warmth()
 		if w.foldLag.Store(int64(warmth.Lag)); w.deps.Warmth != nil {
 			w.deps.Warmth(warmth)

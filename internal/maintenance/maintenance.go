@@ -42,6 +42,8 @@ type Deps struct {
 	Fenced func()
 	// FoldsAll has even the smallest windows folded, so that a test with little data reaches that path.
 	FoldsAll bool
+	// Heir reports whether this writer is likely to lead next, and so is to fold as a follower. If it is nil or FoldsAll is set, every writer is.
+	Heir func() bool
 	// Warmth, unless it is nil, is told the state of a writer's folds at each tick.
 	Warmth func(Warmth)
 	// Backlog, unless it is nil, is told how many files a compactor would merge if it had the room.

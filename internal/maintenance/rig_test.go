@@ -268,6 +268,7 @@ type node struct {
 	bytes atomic.Int64
 	// backlog is the largest that it has reported.
 	backlog atomic.Int64
+	heir    func() bool
 
 	mu       sync.Mutex
 	executor model.Executor
@@ -305,7 +306,7 @@ func (c *cluster) newNode(name string, options ...option) *node {
 	}
 	n.runner = NewRunner(Deps{
 		Node: name, Replica: c.replica, Bucket: transfer.New(machine.System(), bucket.Methods{Client: wire{bucket.ClientOf(n), n}}, 4096), Probed: !n.unprobed, Executor: guard.Executor(n.executor, slog.New(slog.DiscardHandler)), Runtime: machine.System(),
-		Logger: slog.New(slog.DiscardHandler), Fenced: func() { n.fenced.Add(1) },
+		Logger: slog.New(slog.DiscardHandler), Fenced: func() { n.fenced.Add(1) }, Heir: n.heir,
 		Backlog: func(files int) { n.backlog.Store(max(n.backlog.Load(), int64(files))) },
 	})
 	return n

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
@@ -39,17 +40,20 @@ type maintainer struct {
 	owns func(model.File) bool
 	// private is the executor's Abilities.Private.
 	private bool
+	// heir is as the writer's policy last said.
+	heir atomic.Bool
 	// unfit ends, with the cause, when the store is found to be.
 	unfit context.Context
 	fail  context.CancelCauseFunc
 }
 
 func newMaintainer(n *Node, database Database) *maintainer {
-	m := &maintainer{node: n, running: n.cfg.Runtime.NewGroup(), runner: maintenance.NewRunner(maintenance.Deps{
+	m := &maintainer{node: n, running: n.cfg.Runtime.NewGroup()}
+	m.runner = maintenance.NewRunner(maintenance.Deps{
 		Node: n.cfg.Name, Replica: maintainedReplica{n}, Bucket: n.cfg.Bucket, Probed: n.cfg.Probed, Runtime: n.cfg.Runtime, Logger: n.cfg.Logger,
 		Resources: database.Resources, Executor: database.Executor, Fenced: database.Fenced, Warmth: database.Warmth, FoldsAll: database.FoldsAll,
-		Backlog: func(files int) { n.backlog.Store(int64(files)) },
-	})}
+		Backlog: func(files int) { n.backlog.Store(int64(files)) }, Heir: m.heir.Load,
+	})
 	if database.Executor != nil {
 		m.owns = database.Executor.Owns
 		m.private = database.Executor.Abilities().Private

@@ -127,6 +127,7 @@ type Policy struct {
 	silences silences
 	memory   memory
 	padding  padding
+	heirship heirship
 	// office is nil unless this writer leads.
 	office *office
 
@@ -190,6 +191,7 @@ func (p *Policy) Decide(o *Observation) []Action {
 		}
 	}
 	p.planChores(o, leader)
+	p.judgeHeirship(o)
 	switch {
 	case p.office != nil:
 		return p.lead(o, elapsed)

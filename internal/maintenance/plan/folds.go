@@ -122,12 +122,24 @@ func (s *Folds) Share() {
 	}
 }
 
+// Rest ends every fold. They begin again when Follow is next called, or a planner asks for them.
+func (s *Folds) Rest() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.rest()
+}
+
 // Close ends every fold. None begins until Follow is called again.
 func (s *Folds) Close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.rest()
+	s.closed = true
+}
+
+func (s *Folds) rest() {
 	s.remove(func(*FoldedWindow) bool { return true })
-	s.followed, s.closed = nil, true
+	s.followed = nil
 	s.hold(0)
 }
 

@@ -1,0 +1,54 @@
+package lead
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/timers"
+)
+
+// A writer is an heir once it has ranked high for heirAfter, and until heirFor after it last did. So noise in the ranks
+// makes more heirs, and never has them take turns at getting ready.
+const heirAfter, heirFor = time.Second, 5 * time.Minute
+
+// heirship follows whether a writer is likely to lead next.
+type heirship struct {
+	// It was last ranked at looked, and last ranked low at low. It is an heir up to until.
+	looked, low, until time.Duration
+}
+
+// Heir reports whether this writer leads or is likely to, and should keep what a leader needs to be on time.
+func (p *Policy) Heir() bool { return p.now < p.heirship.until }
+
+// judgeHeirship leaves an heir after the loss of any minority, and a second after that of the leader alone.
+func (p *Policy) judgeHeirship(o *Observation) {
+	h, voters := &p.heirship, len(o.Voters.New)
+	heirs := max(2, (voters-1)/2)
+	if p.office != nil || voters > 0 && voters <= heirs+1 {
+		h.until = o.Now + heirFor
+		return
+	}
+	if o.Now-h.looked < timers.Clock {
+		return
+	}
+	h.looked = o.Now
+	ranksHigh := func(o *Observation) bool {
+		ranked := p.rank(o)
+		return slices.ContainsFunc(ranked[:min(heirs, len(ranked))], func(c candidate) bool { return c.ID == o.Self.ID })
+	}
+	switch {
+	case o.Leader == 0 || !ranksHigh(o) && !ranksHigh(grownUp(*o)):
+		h.low = o.Now
+	case o.Now-h.low >= heirAfter:
+		h.until = o.Now + heirFor
+	}
+}
+
+// grownUp returns what will be seen once no writer is young. One that will then rank high must get ready beforehand.
+func grownUp(o Observation) *Observation {
+	o.Self.Age, o.Peers = timers.FirstBar, slices.Clone(o.Peers)
+	for i := range o.Peers {
+		o.Peers[i].Age = timers.FirstBar
+	}
+	return &o
+}

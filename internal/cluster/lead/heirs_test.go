@@ -1,0 +1,82 @@
+package lead
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/timers"
+)
+
+// succession is the followers of writer 1, each with its own policy.
+type succession struct {
+	now       time.Duration
+	followers []Writer
+	policies  []Policy
+}
+
+func newSuccession(writers int) *succession {
+	s := &succession{policies: make([]Policy, writers-1)}
+	for id := range uint64(writers - 1) {
+		s.followers = append(s.followers, follower(id+2, health{}))
+	}
+	return s
+}
+
+// heirsAfter returns those that take themselves for heirs once so much time has passed.
+func (s *succession) heirsAfter(d time.Duration) (heirs []uint64) {
+	for end := s.now + d; s.now < end; s.now += timers.Clock {
+		for i, self := range s.followers {
+			o := &Observation{Now: s.now, Leader: 1, Self: self, Peers: slices.Delete(slices.Clone(s.followers), i, i+1)}
+			for id := range uint64(len(s.followers) + 1) {
+				o.Voters.New = append(o.Voters.New, id+1)
+			}
+			s.policies[i].now = s.now
+			s.policies[i].judgeHeirship(o)
+		}
+	}
+	for i, self := range s.followers {
+		if s.policies[i].Heir() {
+			heirs = append(heirs, self.ID)
+		}
+	}
+	return heirs
+}
+
+func TestAnHeirOutlivesAnyMinority(t *testing.T) {
+	for writers, want := range map[int][]uint64{2: {2}, 3: {2, 3}, 5: {2, 3}, 7: {2, 3, 4}} {
+		if got := newSuccession(writers).heirsAfter(2 * heirAfter); !slices.Equal(got, want) {
+			t.Errorf("%d writers have the heirs %v, and not %v", writers, got, want)
+		}
+	}
+}
+
+func TestHeirsFollowTheRanksAndIgnoreTheirNoise(t *testing.T) {
+	s := newSuccession(5)
+	s.heirsAfter(time.Minute)
+	for _, step := range []struct {
+		load    float64
+		lasting time.Duration
+		want    []uint64
+	}{
+		{2, heirAfter / 2, []uint64{2, 3}},
+		{0, time.Minute, []uint64{2, 3}},
+		{2, 2 * heirAfter, []uint64{2, 3, 4}},
+		{2, heirFor, []uint64{3, 4}},
+	} {
+		s.followers[0] = follower(2, health{Load: step.load})
+		if got := s.heirsAfter(step.lasting); !slices.Equal(got, step.want) {
+			t.Errorf("after a load of %v for %v the heirs are %v, and not %v", step.load, step.lasting, got, step.want)
+		}
+	}
+}
+
+func TestARestartedWriterIsAnHeirBeforeItRanksFirstAgain(t *testing.T) {
+	s := newSuccession(5)
+	for i := 1; i < len(s.followers); i++ {
+		s.followers[i].Age = time.Hour
+	}
+	if got, want := s.heirsAfter(2*heirAfter), []uint64{2, 3, 4}; !slices.Equal(got, want) {
+		t.Errorf("the heirs are %v, and not %v", got, want)
+	}
+}
