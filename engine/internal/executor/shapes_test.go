@@ -83,7 +83,7 @@ func appendShapedPost(text []byte, shape string, feed turbines.Feed, post turbin
 func shapedNode(b *testing.B, shape string, gateways, seconds int) (*fakeNode, float64) {
 	n := newFakeNode()
 	n.Budget = budget.New(budget.Config{Cores: n.Budget.Cores(model.FlushWork).Size(), Heap: 64 << 30})
-	n.AtLevel, n.Rules.StripeTag, n.Rules.Window, n.Unversioned = 6, turbines.TurbineTag, time.Hour, false
+	n.AtLevel, n.Rules.StripeTag, n.Rules.Window, n.Unversioned = 6, turbines.TurbineTag, time.Minute, false
 	if n.Executor = New(n); shape == "unsorted" {
 		n.Rules.StripeTag = ""
 	}
