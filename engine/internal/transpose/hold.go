@@ -19,7 +19,7 @@ const MaxTags = 16
 const LeastPointBytes = 10
 
 // A stretch costs about as much as sorting leastMeanCells does. That is judged once there are judgedStretches.
-const leastMeanCells, judgedStretches = 16, 1 << 12
+const leastMeanCells, judgedStretches = 16, 512
 
 // What each part takes besides its vectors. A list of stretches grows by doubling.
 const stretchBytes, deviceBytes, groupBytes = 2 * 96, 64, 64
@@ -87,7 +87,7 @@ func (r *Rows) CellsPerRow() float64 { return float64(r.cells) / float64(max(r.r
 // Add holds the runs of a row group. Rows that carry no version are given one. It reports false if the rows, with those so far,
 // are better sorted, and the Rows are then of no use.
 func (r *Rows) Add(g *reading.Decoded, version uint64) bool {
-	if g.Whole() {
+	if g.Whole() || !r.suits(g) {
 		return false
 	}
 	r.names.begin(g.Tags)
@@ -98,7 +98,17 @@ func (r *Rows) Add(g *reading.Decoded, version uint64) bool {
 		r.addStretch(g, held, runs[:count], version)
 		runs = runs[count:]
 	}
-	return r.stretches < judgedStretches || r.cells >= leastMeanCells*r.stretches
+	return true
+}
+
+// suits reports whether the stretches are long enough with those of a row group, which has one for each device at least.
+func (r *Rows) suits(g *reading.Decoded) bool {
+	devices, _ := g.Tag(r.names.lead.name)
+	stretches, cells := r.stretches+len(devices.Values), r.cells
+	for _, c := range g.Columns {
+		cells += len(c.Bits)
+	}
+	return stretches < judgedStretches || cells >= leastMeanCells*stretches
 }
 
 // holdCells copies those of hidden rows too, which is cheaper than to pick.
