@@ -110,6 +110,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [A day of dashboards](dashboard-speed.md): What bounds a real dashboard's panels?
 - [Dense files](dense-files.md): How are floats stored in few bytes and returned exactly?
 - [A cheap check of merges](merge-check.md): How does a writer check a compactor without sorting?
+- [Merges without a sort](merge-speed.md): How are rows put in order of series, and why is a minute still merged twice?
 - [A point written twice](duplicates.md): Which value wins, through merges and deletes?
 - [Partial writes, and writes that come late](partial-writes.md): Why are a request's good lines saved when one is bad?
 - [Loading an export](import.md): Why does the command cut with the writer's own parser, and send one piece at a time?

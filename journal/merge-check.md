@@ -10,7 +10,7 @@ leader's fold. The floors, which are the decoding of both sides, were put at 15 
 The sort served only to drop overwritten points. If the outputs hold no point twice, and the same multiset of cells as the inputs, then nothing was overwritten and the merge is right.
 The first plan was to prove that of the inputs, as a fold does. The outputs are cheaper: their series are in order of time even when points came late, and they are split by stripe, so
 only one stripe's series are tracked at once. If the proof fails or the digests differ, the inputs are merged again as before. That stays as the one general path.
-At first, one retried write made a merge pay for both. Now the digest is kept for up to 64 bands of time, and only the span from the first band that differs to the last is merged again.
+At first, one retried write made a merge pay for both. Now the digest is kept for up to 64 bands of time, and only the bands that differ are merged again.
 Bands of series would not do, since one post of C has 14,000. A merge with overwritten points throughout still pays for both.
 
 The old digest summed a keyed hash of each cell. A sum of products would be cheaper, but it is linear, so two summaries of 1 and 3 would pass for 2 and 2.
