@@ -142,14 +142,19 @@ func TestASecondRestoreStillCountsWhatTheFirstGaveUp(t *testing.T) {
 }
 
 func TestAnUndoOnTheWayForwardIsNotTooLate(t *testing.T) {
-	r := newRuin(t)
-	r.checkpoint(t)
-	backup := r.backUp(t)
-	r.save(t, at(1))
-	mistake := r.byMistake().erase(t, "wind", firstHour)
-	r.save(t, at(2))
-	end := r.State.Position().Index
-	r.restore(t, from(backup)).restore(t, recovery.Request{To: end}).undo(t, mistake).shows(t, 1, 2)
+	for _, leftOut := range []bool{false, true} {
+		r := newRuin(t)
+		r.checkpoint(t)
+		back := from(r.backUp(t))
+		r.save(t, at(1))
+		mistake := r.byMistake().erase(t, "wind", firstHour)
+		r.save(t, at(2))
+		if leftOut {
+			back.Undo = []uint64{mistake}
+		}
+		forward := recovery.Request{To: r.State.Position().Index}
+		r.restore(t, back).restore(t, forward).undo(t, mistake).shows(t, 1, 2)
+	}
 }
 
 func TestPointsAheadOfTheClockThatAreGivenUpAreDoubted(t *testing.T) {

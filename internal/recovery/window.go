@@ -17,7 +17,8 @@ func (r *Restore) keepUndoWindows() {
 	open, ids := p.revocableDeletes(), revocableIDs(p.source)
 	for _, order := range p.source.Jobs().Revocables() {
 		id, deletes := ids[order.Index]
-		stands := deletes && open[id] || !deletes && p.isRevocable(order.Index)
+		mayBeRepeated := deletes && !slices.Contains(r.Undone, order.Index)
+		stands := deletes && open[id] || !mayBeRepeated && p.isRevocable(order.Index)
 		if !stands && !slices.Contains(p.undone, order.Index) {
 			r.Final = append(r.Final, order.Index)
 		}
@@ -53,7 +54,7 @@ func revocableIDs(view *state.View) map[uint64]model.ID {
 	return ids
 }
 
-// isRevocable is for any other order of the source. An earlier restore may have given it up before it was final.
+// isRevocable is for an order of the source that no restore has repeated. An earlier restore may have given it up before it was final.
 func (p *past) isRevocable(index uint64) bool {
 	return !p.isMadeFinal(index) && (p.latest.Jobs().Revocable(index) != nil || !mayHaveObeyed(p.latest, index))
 }
