@@ -20,6 +20,14 @@ import (
 // archive with the log that an election among the survivors would choose, uncommitted entries and all. No survivor need
 // know that the last commits were confirmed, and a client that got no answer allows for either outcome.
 
+// These are the reasons that a caveat gives for doing without a survivor's log.
+var (
+	errLacksChanges = errors.New("it lacks changes that the bucket has")
+	// ErrHaltedSnapshot is that of a log which no longer reaches back to the archive's end. A halt says that the bucket knows another
+	// history, and a snapshot does not show where the two have parted.
+	ErrHaltedSnapshot = errors.New("it begins after the cluster had halted")
+)
+
 // ReadDirectory is node.ReadRemains on some machine's disks.
 type ReadDirectory func(path string) (*node.Remains, io.Closer, error)
 
@@ -141,46 +149,49 @@ func (r *Restore) takeSurvivors(last tip) (tip, error) {
 		if !trust.Newer(v.log.Last(), from) {
 			continue
 		}
-		extended, continues, err := r.follow(last, v)
-		if err != nil {
-			return last, fmt.Errorf("the log of %s cannot be applied: %w", v.Name, err)
-		}
-		if continues {
+		extended, err := r.follow(last, v)
+		if err == nil {
 			r.Recovered = extended.state.Position().Index - from.Index
 			return extended, nil
 		}
+		if !errors.Is(err, errLacksChanges) && !errors.Is(err, ErrHaltedSnapshot) {
+			return last, fmt.Errorf("the log of %s cannot be applied: %w", v.Name, err)
+		}
 		r.passedOverLog = true
-		r.addCaveat("The log of %s is not used, since it lacks changes that the bucket has.", v.Name)
+		r.addCaveat("The log of %s is not used, since %v.", v.Name, err)
 	}
 	return last, nil
 }
 
 // follow applies a survivor's log to the tip, if it is of the same history.
-func (r *Restore) follow(last tip, v *veteran) (_ tip, continues bool, _ error) {
+func (r *Restore) follow(last tip, v *veteran) (tip, error) {
 	beyond, reaches := v.log.After(last.state.Position())
 	if !reaches {
 		return r.followSnapshot(last, v)
 	}
 	if err := r.applyAll(last.state, beyond); err != nil {
-		return last, false, err
+		return last, err
 	}
 	r.planFence(last.state.View(), v.log)
-	return last, true, nil
+	return last, nil
 }
 
 // followSnapshot is follow for a log that begins after the tip, as it does once the bucket has been down for long.
-func (r *Restore) followSnapshot(last tip, v *veteran) (_ tip, continues bool, _ error) {
+func (r *Restore) followSnapshot(last tip, v *veteran) (tip, error) {
 	if v.remains == nil || v.log.Start.Index <= last.state.Position().Index {
-		return last, false, nil
+		return last, errLacksChanges
 	}
 	s, err := v.remains.Snapshot()
 	if err != nil {
-		return last, false, err
+		return last, err
 	}
 	view := s.View()
+	if view.Jobs().Halt() != "" {
+		return last, ErrHaltedSnapshot
+	}
 	beyond, reaches := v.log.After(s.Position())
-	if !reaches || view.Jobs().Halt() != "" || isFork(view.Position(), view.Roster(), r.watcher.traces.end.Cursor) {
-		return last, false, nil
+	if !reaches || isFork(view.Position(), view.Roster(), r.watcher.traces.end.Cursor) {
+		return last, errLacksChanges
 	}
 	known := r.watcher.roll.voters
 	r.watcher.roll.voters = append(r.watcher.roll.voters, view.Roster().Voters())
@@ -188,9 +199,9 @@ func (r *Restore) followSnapshot(last tip, v *veteran) (_ tip, continues bool, _
 	// A checkpoint is intended after its own index, so only the log may know of the tip's.
 	if !r.continues(view, last) && (err != nil || !r.continues(s.View(), last)) {
 		r.watcher.roll.voters = known
-		return last, false, nil
+		return last, errLacksChanges
 	}
-	return tip{state: s, base: view}, true, err
+	return tip{state: s, base: view}, err
 }
 
 // applyAll also notes each configuration that the entries lead through, since any of them may be the last that was committed.

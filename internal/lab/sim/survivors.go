@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/node"
@@ -67,7 +68,7 @@ func (c *Cluster) checkSurvivors(report *recovery.Report, before survival) {
 	}
 	for _, writer := range report.Writers {
 		gave := writer.Account == recovery.Stopped || writer.Account == recovery.Answered
-		if held := before.held[writer.Name]; gave && held > report.Source.Index {
+		if held := before.held[writer.Name]; gave && held > report.Source.Index && !c.isPassedOverAsHalted(report, writer.Name, held) {
 			c.violate(Restored, "a restore ends at %d, and %s, which has %s, held entry %d", report.Source.Index, writer.Name, writer.Account, held)
 		}
 		if writer.Account == recovery.Answered {
@@ -80,6 +81,14 @@ func (c *Cluster) checkSurvivors(report *recovery.Report, before survival) {
 	if report.Recovered > 0 {
 		c.Reached["a restore takes a survivor's log"]++
 	}
+}
+
+// isPassedOverAsHalted reports whether a restore rightly says that it does without a writer's log, which ends at an index, for a halt.
+func (c *Cluster) isPassedOverAsHalted(report *recovery.Report, name string, held uint64) bool {
+	saysSo := func(caveat string) bool {
+		return strings.Contains(caveat, name+" ") && strings.Contains(caveat, recovery.ErrHaltedSnapshot.Error())
+	}
+	return !report.EveryCommit && c.history.entries[held-1].view.Jobs().Halt() != "" && slices.ContainsFunc(report.Caveats, saysSo)
 }
 
 // noteWatch sees a restore that is about to fence. It may have cut its watch short only if it has accounted for every writer.
