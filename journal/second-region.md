@@ -22,6 +22,8 @@ ten random instants. With each segment after the objects that it makes live, all
 - A mirror that is paused between reading an object and writing it can store that after the sweep which made a delete `erased`. The next pass takes it. To wait out the 15 minutes of a signature would delay every erasure for this.
 - A plain commit of the last 0.4 s is lost in a planned move, as it is in a restore with no survivor. Writes of points and orders wait for the archive, and so are not.
 - A lost point that was dated before the standby's last entry puts no window in doubt. Nothing in the standby shows it.
+- The lag is 1.9 s, and the aim was 0.7. A round reads segments, copies their objects and then writes a segment, and the next begins only then. So a write waits for the rest of one round and all of the next, and each lasts as long as its slowest request.
+  To copy the next round's objects meanwhile, and to send a slow request again, has not been tried. [The figures](../docs/performance.md#a-standby) are of 69e6df68.
 - An object is copied whole, through memory, since the store's client has no upload in parts.
 
 ## The simulator
