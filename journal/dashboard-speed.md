@@ -121,6 +121,8 @@ and neither was the cause of its slower calm stretch. Both runs answer fewer tur
 
 ## What stops the targets
 
+Readers have since been [warmed](warm-readers.md), and [a directory of series](few-series.md) has replaced the index of values. This section is as it stood before those.
+
 **A cold reader's first seconds.** A day by site needs 2,700 requests and about 2 s of both cores, and the latest values another 0.7 s. Those panels are a tenth of the mix, so the p99 of the first 20 s cannot be under 2 s.
 It is several times that, since the other queries go on taking over half of the cores, and all wait in one line. Only warming a reader before it gets queries would meet 0.5 s there.
 

@@ -44,6 +44,28 @@ A writer undid the whole minute for each. That took 4 to 5 cores on every writer
 A reader that is far behind now starts again from the newest checkpoint. One that was frozen through 600,000 entries was current 0.27 s after it woke. A writer undoes only the edits within the listing, and refuses past a bound.
 Answering from the writer's own index was not chosen: a listing's pages, and a query's listings and policies, must all be of one state.
 
+## A reader with no limit
+
+With no limit on memory, a reader's cache of the catalog could take 2.4 GiB. A tester, which is a model, saw one load 1.3 GiB for 15 million files, and one that joined during an expiry take 41 s and 4 GiB.
+Such a reader now has 128 MiB for that, as one of 512 MiB does, and asks a writer for a snapshot with no files if they are more.
+
+The code shows a second cause. A large expiry has few entries and many edits, so the writers' history may not reach back to the newest checkpoint. A joiner then takes a snapshot.
+If the history passed that too, the joiner went back to the checkpoint, since only a ready reader refused an older state. Now none takes one. A test shows that step. The join at 15 million files was not run again.
+
+## Why a join seemed slower
+
+`keelson bench cold` took 2.8 to 3.0 s for a join, where release 79c5c2f takes 1.3 s. The first guesses were the proof that the bucket is no copy, and the greater number of its requests. With 100 files both builds took 1.3 s, so neither was the cause.
+
+That release wrote a checkpoint soon after each order, for its undo, and the benchmark gives orders right after it has loaded its files. The archive has made that checkpoint needless. So the benchmark's readers now start from the
+empty first checkpoint, and are fed all of the files.
+
+| A join to 100,000 files, on a bucket that takes 40 ms, in seconds | 79c5c2f | Now |
+|---|---|---|
+| From 2 s after the files were loaded | 0.6 to 1.0 | 1.0 to 1.5 |
+| From 33 s after, when both have a checkpoint of them | 0.53 to 0.58 | 0.55 to 0.69 |
+
+What is left is about one request: a listing of the checkpoints asks for a second page. Nothing was changed, since a checkpoint comes every 30 s.
+
 ## The feeds' pace
 
 The pause between two rounds was the sum of one for many feeds and one for a heavy load. It is now the longer of the two. With 2,000 feeds on 32 idle cores, in three runs of each, that alone took
