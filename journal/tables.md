@@ -34,3 +34,46 @@ That also replaced the code that held all rows of a mixed column for JSON. The m
 **A broken CSV ends within quotes.** A proxy that speaks HTTP/1.0, or a script that ignores curl's status, cannot see a missing last chunk. So each piece is cut behind a quote that opens the next line. That also holds if the node is killed between two pieces, but not if a piece arrives in part.
 
 **Formulas.** An apostrophe keeps a spreadsheet from running a string, and changes it for every other reader. It is added only in `text/csv`, and never to a signed number.
+
+## Other statements, beside the peers
+
+Twenty statements that nothing had been tuned to were then asked of a new reader, of InfluxDB 1.6, of DuckDB on one sorted Parquet file, and of VictoriaMetrics 1.79 where it can ask the same.
+The figures are seconds of processor time, from one run each on a very crowded machine, and may be off by a third. The week has 14 million rows of 14,000 turbines. The answers of Keelson and InfluxDB had the same sizes. Their values were not compared here.
+
+| Statement | With vectors | Now | InfluxDB | DuckDB | VictoriaMetrics |
+|---|---|---|---|---|---|
+| `top(power, 10)` of the week, with the turbine | 32 | 2.3 to 3.3 | 39 | 0.4 | 0.4 |
+| The 95th percentile by day and site | 16 | 2.7 | 34 | 1.2 | |
+| The median by turbine | 11 | 3.3 | 34 | 0.9 | 1.8 |
+| `max(power), wind` by site | 11 | 2.1 to 2.9 | 5.2 | 0.5 | |
+| `stddev` by hour and site | 7.8 | 2.7 | 31 | 0.9 | |
+| `integral` by turbine | 5.0 | 3.0 | 29 | 3.4 | 0.4 |
+| The week's 2,000 rows above a limit | 5.0 | 1.5 to 2.1 | 6.8 | 0.6 | |
+| `count(distinct(state))` of 3.6 million rows | 2.4 | 1.9 | 5.0 | 0.1 | |
+| A day's mean of a ratio, through a subquery | 2.2 | 2.4 | 5.2 | 0.6 | 0.8 |
+| Five minutes of 2,000 turbines, in order of time | 2.5 | 2.6 | 4.3 | 1.0 | |
+| A derivative of 1.2 million points | 1.2 | 1.1 | 4.6 | 1.0 | |
+| One site's week with a condition | 0.5 | | 0.1 | 0.1 | |
+
+Four changes gave that:
+
+- A reducer gets one series after another within each step, and no heap of all series orders each point. Ranks come from a selection over keys of 16 bytes, with no sort. Together they took the percentile from 16 s to 2.7, and `top` from 32 to 3.8.
+- A condition on raw rows gathers only what passes: 5.0 s to 1.5.
+- Rows that have all of their fields need no cursor, and interleaved stretches are merged and not sorted: `max(power), wind` went from 7.6 s to 6.1.
+- A read for only `min`, `max`, `top` or `bottom` keeps each run's contenders: that statement went on to 2.9 s, and from 960 MiB to 270.
+
+**What is left.** The other functions still gather all of their points, at about 35 bytes each with the slack of growing, and are computed on one core. One site's series lie in most stripes, so its query decodes the times and tags of all.
+
+**What bounds an export of a whole fleet.** Files are in order of series, and parts are of time. So each part decodes every row group that reaches into it, and a day of 14,000 turbines by ten minutes is decoded over 30 times in each pass.
+In order of time, each row also comes from another series, and misses the processor's cache: the week took 35 s as one series, and 10 s with `GROUP BY *`. Parts by both time and stripe would mend the first, and were not built.
+
+## Plain panels on expired points
+
+The rule had been to refuse whatever could not be answered as asked. Now some statements get [the nearest exact answer](../docs/reference/influxql.md#name-the-raw-table), and a warning states what it is for.
+Grafana draws no warning, so the line is drawn where a viewer would not be misled by the rows alone. A first version also shortened the range of any `min`, `max`, `first` or `last`.
+The test of cut totals showed why that is wrong: those are refused just when the cut window may hold their value. They now move only in a range that goes by `now()`.
+
+## Months
+
+InfluxDB's parser knows no `1mo`, and a fork of it for one unit was not worth keeping. So a text that fails for its duration is parsed again, with each such step spelled as a multiple of one odd duration, which the planner takes for a month.
+Everything that is keyed by a step, as the cache and the hints are, then needed no change.
