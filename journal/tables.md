@@ -35,6 +35,22 @@ That also replaced the code that held all rows of a mixed column for JSON. The m
 
 **Formulas.** An apostrophe keeps a spreadsheet from running a string, and changes it for every other reader. It is added only in `text/csv`, and never to a signed number.
 
+## The targets
+
+These are of a new reader with two cores and 4 GiB, on a very crowded machine. Its bucket was on loopback with no added delay, where the figures of b27aac5c had 40 ms. No quiet machine was free.
+
+| | Target | Measured |
+|---|---|---|
+| The week with a condition | 1.2 s; 256 MiB | 0.6 to 0.9 s; 226 to 277 MiB |
+| The turbine's day as JSON | 1.5 s; 256 MiB | 1.3 s; 226 MiB |
+| The same as CSV | | 1.5 to 1.7 s; 224 MiB |
+| The same as Parquet | 0.5 s; 256 MiB | **1.6 to 1.9 s**; 248 to 256 MiB |
+
+An idle reader takes 76 MiB, and the export's live heap was 80. The rest is the garbage that the node allows itself.
+
+**Parquet misses its target,** and is bound by one core. Of 1.9 s, making the library's values took 0.5, its pages 0.5 with Snappy, and the reading 0.4. The library takes the cells of an optional column only as such values, one at a time.
+A quicker Snappy and a row with no cursor brought it down from 2.5 s. A second core for the columns could save at most half, and was not built.
+
 ## Other statements, beside the peers
 
 Twenty statements that nothing had been tuned to were then asked of a new reader, of InfluxDB 1.6, of DuckDB on one sorted Parquet file, and of VictoriaMetrics 1.79 where it can ask the same.
