@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// passingRuns is the successes that pass a request. It takes twice as many once one has failed, since it then says less.
-	passingRuns = 8
+	// passingRuns is the successes that pass a request. Each failure asks for two more, up to mostRuns, since
+	// no leader can be shown to do worse than a poor pass of few runs.
+	passingRuns, mostRuns = 8, 32
 	// requestLimit is a follower's wait for one request.
 	requestLimit = 2 * stallAfter
 	// The leader gives way if two like writers would differ so less than once in a million times. That takes as many
@@ -86,12 +87,12 @@ func (r request) repeat(ctx context.Context, runtime machine.Runtime, wanted int
 			got.count(err)
 		}
 		final := errors.Is(failure, bucket.ErrDenied) || errors.Is(failure, layout.ErrHeadDamaged) || ctx.Err() != nil
-		if failure != nil && final || got.failed > min(got.succeeded+6, 3*passingRuns) {
+		if failure != nil && final || got.failed > min(got.succeeded+6, mostRuns) {
 			return got, failure
 		}
 		goal := wanted
-		if got.failed > 0 && wanted > 1 {
-			goal *= 2
+		if wanted > 1 {
+			goal = min(wanted+2*got.failed, mostRuns)
 		}
 		width = min(goal-got.succeeded, 2+3*got.succeeded)
 	}
@@ -111,7 +112,7 @@ func (r request) match(ctx context.Context, runtime machine.Runtime, pass lead.P
 		return own.succeeded >= 2 && 2*own.share() >= theirs.share()
 	}
 	// Only whole rounds can be lost, since a store may answer with errors sooner than with results.
-	width := beyondLuck + 2*min(pass.Failed, 2*passingRuns)
+	width := beyondLuck + 2*min(pass.Failed, mostRuns/2)
 	for round := range matchRounds {
 		runs := runtime.NewGroup()
 		for i := 0; i < width && !asGood() && ctx.Err() == nil; i++ {

@@ -46,8 +46,7 @@ func (o *watchedObjects) GetRange(ctx context.Context, key string, offset, lengt
 			o.alive()
 			return data, nil
 		}
-		last := o.answered.Load()
-		if isFinal(err) || last == nil || runtime.Now().Sub(*last) > maxPatience || ctx.Err() != nil {
+		if isFinal(err) || ctx.Err() != nil || !o.worthWaiting(runtime.Now()) {
 			return nil, err
 		}
 		if repeating == nil {
@@ -57,6 +56,12 @@ func (o *watchedObjects) GetRange(ctx context.Context, key string, offset, lengt
 		repeating.fail(err)
 		_ = runtime.Sleep(ctx, fence.RetryPause(failures)) // The next read sees ctx end.
 	}
+}
+
+// worthWaiting reports whether a read has succeeded lately enough. A call waits the longer, the more it has to lose.
+func (o *watchedObjects) worthWaiting(now time.Time) bool {
+	last := o.answered.Load()
+	return last != nil && now.Sub(*last) < maxPatience+last.Sub(o.step.began)
 }
 
 // isFinal reports whether the store has answered a read, and would answer the same again.

@@ -10,10 +10,10 @@
   Its successor then met the ledger in its turn.
 - One read that failed four times ended its job, with all that it had read. The next attempt needed the same keys, and the waits between attempts grew to 30 s.
 
-**The fix.** A call that is slow to answer is joined by up to eight calls of fresh keys, and the first answer counts for the writer's health. With four, all lay on the ailing machine once in 400 times, and that still moved the lead. A job makes a failed read again while any of its others has succeeded within 30 s.
+**The fix.** A call that is slow to answer is joined by up to eight calls of fresh keys, and the first answer counts for the writer's health. With four, all lay on the ailing machine once in 400 times, and that still moved the lead. A job makes a failed read again while any of its others has succeeded within 30 s, plus the time that it has put in. With a flat 30 s, one seed of 60 still took over three minutes.
 
 **Not built.** Followers could call the leader's key too. All writers would then look sick for one key. On a store that takes one write of a key in a second, they would also hold the leader up.
 
-**What is left.** Rollups are still slow, by up to a minute in the simulator, since the head and each input have one key. An ailing machine that fails requests at once, and not by silence, can still move the lead once, to a writer whose witness lies elsewhere.
+**What is left.** Rollups are still slow, by a minute in the median for those 24 files, which the simulator's executor reads one by one. The head and each input have only one key. An ailing machine that fails requests at once, and not by silence, can still move the lead once, to a writer whose witness lies elsewhere.
 
 **Tests.** `TestOneAilingMachineOfTheBucketMovesNothing` and `TestOneAilingMachineOfTheBucketOnlySlowsARollupOfManyFiles`.

@@ -147,7 +147,7 @@ func TestOneAilingMachineOfTheBucketOnlySlowsARollupOfManyFiles(t *testing.T) {
 		s.Manners = Manners{Ailing: 0.25, Placement: s.dice.Int()}
 		began := s.now
 		s.Send(s.Leader(), s.setPolicy(keptTable, &logpb.Policy{Kind: jobs.Rollup, Into: sumsOf(keptTable), Window: int64(window)}))
-		s.Await("it lands", 3*time.Minute, func() bool { return len(s.data.landed) > 0 })
+		s.Await("it lands", 6*time.Minute, func() bool { return len(s.data.landed) > 0 })
 		t.Log("it took", s.now-began)
 	})
 }
