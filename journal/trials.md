@@ -56,6 +56,8 @@ To drop the race altogether was not built. Against a bucket that hangs, a trial 
 ## What failed
 
 - **A long upload that decides by one stall.** A follower's got through by its repeats, and the leader's waited for its limiter. That moved the lead once or twice in five minutes on a store that throttles all. Each is now sent once, and counts only after a short one has worked.
+- **Copies of a check's requests.** On an ailing key a follower got through by them, while the leader's work had spent its budget for copies. That moved the lead. Each request is now sent once.
+- **Passes of 16 successes.** Beside a follower that is refused three requests in ten, a leader that is refused nine was late in 4 runs of 60. With up to 32, none of 94 was.
 - **A body in the write of a key that waits for its seal.** The check of P3 rightly took that for an upload before the gate. Only keys beside the real ones get a body.
 - **All checks of the gate at once.** With a damaged head, each follower made ten requests a second. The gate is now passed once before it is measured.
 

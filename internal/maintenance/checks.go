@@ -36,12 +36,13 @@ var trialLimit = callLimit{table: workLimit.table / 2, all: workLimit.all / 2}
 type checker struct {
 	worker
 	runner *Runner
-	// once repeats no request that fails, so each failure is counted. Its writes and deletes change nothing.
+	// once sends each request once, since a leader's work may have spent the budget for copies that a follower still has.
+	// Its writes and deletes change nothing.
 	once transfer.Store
 }
 
 func (w *Runner) newChecker(progress *progress) *checker {
-	c := &checker{worker: newWorker(w.deps, nil, w.calls), runner: w, once: w.deps.Bucket.As(transfer.Trial).Trying(1)}
+	c := &checker{worker: newWorker(w.deps, nil, w.calls), runner: w, once: w.deps.Bucket.As(transfer.Trial).Once()}
 	c.progress, c.callLimit = progress, trialLimit
 	return c
 }

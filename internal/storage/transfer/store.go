@@ -50,7 +50,7 @@ func (s Store) For(table string) Store {
 	return s.view.store()
 }
 
-// Once returns a Store that sends each write once, for a caller that is there to see how the store answers.
+// Once returns a Store that sends each write once, and in a trial each read too, for a caller that is there to see how the store answers.
 func (s Store) Once() Store {
 	s.view.once = true
 	return s.view.store()
@@ -238,7 +238,7 @@ func (v view) call(ctx context.Context, r bucket.Request) (_ bucket.Reply, doubt
 		p.tries, p.throttledTries = v.tries, v.tries
 	}
 	switch {
-	case v.once && r.Op.Writes():
+	case v.once && (r.Op.Writes() || v.class == Trial):
 		p.copies, p.persists, p.tries, p.throttledTries = 0, false, 1, 1
 	case v.class == Control && r.Op != bucket.Delete:
 		limit = cmp.Or(limit, c.gauge.controlLimit(r.Op))
