@@ -68,4 +68,7 @@ To drop the race altogether was not built. Against a bucket that hangs, a trial 
 A fault of the leader alone that shows only late in a large job no longer moves the lead. A full run did show it. `status` names the job, and `keelson transfer` ends it.
 One handover with no evidence, after half a minute, would cure that. It was not built, since every damaged file would then cost a term.
 
+A shared fault that begins between a follower's pass and the leader's match costs a term, if the leader was already behind. With the ailing machine changing every 20 s, that happened in one run of six.
+A second pass after the lost match would cure it, for about a second more in each handover. That was not built.
+
 If only the leader's uploads of over 1 MiB hang, it gives way once they have timed out, after two to three minutes. That took 10 s while followers sent whole outputs.

@@ -2,7 +2,7 @@
 
 **Found** in [the run at full size](../where-the-time-goes.md#past-the-limit), where no window became whole for seven minutes. It is fixed in the simulator, and that run was not repeated.
 
-**How it shows.** In the simulator, nine requests in ten time out for a quarter of the keys, for every writer alike. The lead moved one to five times in 90 s, and a rollup of 24 files did not land in three minutes in 11 seeds of 12.
+**How it shows.** In the simulator, nine requests in ten time out for a quarter of the keys, for every writer alike. With another machine ailing every 30 s, the lead moved one to five times in 90 s, and a rollup of 24 files did not land in three minutes in 11 seeds of 12.
 
 **Causes.** There were two, and each shows by itself.
 
@@ -14,6 +14,6 @@
 
 **Not built.** Followers could call the leader's key too. All writers would then look sick for one key. On a store that takes one write of a key in a second, they would also hold the leader up.
 
-**What is left.** Rollups are still slow, by a minute in the median for those 24 files, which the simulator's executor reads one by one. The head and each input have only one key. An ailing machine that fails requests at once, and not by silence, can still move the lead once, to a writer whose witness lies elsewhere.
+**What is left.** Rollups are still slow, by a minute in the median for those 24 files, which the simulator's executor reads one by one. The head and each input have only one key. An ailing machine that fails requests at once, and not by silence, can still move the lead once, to a writer whose witness lies elsewhere. So can [the moment at which a second machine begins to ail](../trials.md#what-is-left).
 
 **Tests.** `TestOneAilingMachineOfTheBucketMovesNothing` and `TestOneAilingMachineOfTheBucketOnlySlowsARollupOfManyFiles`.

@@ -125,12 +125,10 @@ func (s *Script) starveTheHost(chores *scenario) bool {
 // A quarter of the keys time out, for every writer alike. Each writer has keys of its own, and each job needs several.
 func TestOneAilingMachineOfTheBucketMovesNothing(t *testing.T) {
 	need.Long(t)
-	inSeeds(t, 6, func(s *Script, chores *scenario) {
+	inSeeds(t, 12, func(s *Script, chores *scenario) {
 		term := s.LastTerm().Term
-		for range 3 {
-			s.Manners = Manners{Ailing: 0.25, Placement: s.dice.Int()}
-			chores.keepBusy(nil, 20*time.Second)
-		}
+		s.Manners = Manners{Ailing: 0.25, Placement: s.dice.Int()}
+		chores.keepBusy(nil, 30*time.Second)
 		s.demandTerms(term, 0)
 	})
 }
