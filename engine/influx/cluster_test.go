@@ -232,7 +232,7 @@ func startClusterIn(t testing.TB, newDir func() string, reader keelson.Config) c
 func (c *cluster) start(t testing.TB, reader keelson.Config) {
 	t.Helper()
 	s3 := c.s3
-	c.writer = c.startNode(t, keelson.Config{Role: model.Writer, ExpectWriters: 1}, s3)
+	c.writer = c.startNode(t, keelson.Config{Role: model.Writer, ExpectWriters: 1, UndoWindow: keelson.NoUndoWindow}, s3)
 	c.startNode(t, keelson.Config{Role: model.Compactor}, s3)
 	c.reader = c.startNode(t, reader, http.HandlerFunc(c.serveReader))
 	c.server = server{t, c.reader.URL()}
