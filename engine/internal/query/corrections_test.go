@@ -1,11 +1,14 @@
 package query
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
+	"github.com/tidewell-grid/keelson/engine/internal/tally"
 	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -46,5 +49,27 @@ func BenchmarkCorrections(b *testing.B) {
 		n := correctedFile(b, 1000, 1000, corrected)
 		n.Budget = budget.New(budget.Config{Role: model.Reader})
 		timePanel(b, strconv.Itoa(corrected), n, Aggregation{Step: Step{Every: time.Minute}, Needs: Sums}, func(s *Selector, i int) { s.MatchKey = strconv.Itoa(i) })
+	}
+}
+
+func TestAQueryOfARepeatedBackfillSoonAsksForMoreMemory(t *testing.T) {
+	t.Parallel()
+	const files, series, times = 10, 4, 5000
+	n := newFakeNode()
+	for file := range 2 * files {
+		var text []byte
+		for i := range series * times {
+			text = fmt.Appendf(text, "wind,turbine=t%d-%d kw=1 %d\n", file%files, i/times, i%times)
+		}
+		n.MustLoad(t, string(text))
+	}
+	var sources []*tally.Source
+	for _, file := range n.Files {
+		sources = append(sources, &tally.Source{File: file})
+	}
+	config := tally.Config{Selection: reading.Selection{Span: model.AllTime()}, Memory: 128 << 10, Provisional: true}
+	counting := tally.New(config, newAggregate(shape{span: model.AllTime()}, nil))
+	if err := counting.Add(t.Context(), reading.NewReader(n.Budget, model.QueryWork, n, 0), sources); !errors.Is(err, model.ErrTooLarge) {
+		t.Errorf("it counted every file, and left %d slots to repair: %v", len(counting.Spoiled()), err)
 	}
 }

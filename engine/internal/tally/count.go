@@ -67,7 +67,7 @@ func (t *Tally) countLocked(g *group, s *section) error {
 	}
 	s.ledger.add(g.counted, g.patches, g.counted.ledgerBytes)
 	s.ledgerBytes.Store(s.ledger.bytes)
-	return nil
+	return t.checkOverflow()
 }
 
 // prove narrows a column's cells to those that are certainly new, and takes the others as doubts.

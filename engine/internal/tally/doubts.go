@@ -34,6 +34,14 @@ func (t *Tally) crowded() bool {
 	return doubted > 0 && (doubted > t.doubtRoom()/2 || !t.affords(doubted))
 }
 
+// checkOverflow gives up early what a provisional repair would: it holds a quarter of the memory in each pass.
+func (t *Tally) checkOverflow() error {
+	if t.Provisional && t.overflowed.Load()*cellBytes > fewPasses*(t.Memory/4) {
+		return model.ErrTooLarge
+	}
+	return nil
+}
+
 // doubt keeps a piece's cells for settling. It spoils the slot instead if there is no room, or no way to settle it.
 func (t *Tally) doubt(g *group, s *section, c *Cells, p Piece) {
 	if s.doubts == nil {
@@ -48,6 +56,7 @@ func (t *Tally) doubt(g *group, s *section, c *Cells, p Piece) {
 	}
 	if s.stateOf(p.Slot) != sound || t.doubted.Load() > g.doubtRoom {
 		s.spoil(p.Slot)
+		t.overflowed.Add(int64(p.To - p.From))
 		return
 	}
 	cells := d.byField[c.Field]

@@ -24,6 +24,7 @@ func (t *Tally) Repair(ctx context.Context, reader reading.Reader, sources []*So
 		return nil
 	}
 	t.forgetSpoiled()
+	t.overflowed.Store(0)
 	sources = slices.SortedFunc(slices.Values(sources), func(a, b *Source) int { return cmp.Compare(a.File.Span.Min, b.File.Span.Min) })
 	r := repair{Tally: t, passes: []pass{{slots, t.Span}}, limit: max(t.Memory/4/cellBytes, 2)}
 	for made := 0; len(r.passes) > 0; made++ {

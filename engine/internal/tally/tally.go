@@ -59,7 +59,7 @@ type Config struct {
 	Striped, Sheds bool
 	// Lease, if set, supplies the indexes of a striped tally of one window, unless it has a Share.
 	Lease *Lease
-	// Provisional says that far more memory is to be had. A repair that needs many passes then gives model.ErrTooLarge.
+	// Provisional says that far more memory is to be had. What would need a repair of many passes then gives model.ErrTooLarge.
 	Provisional bool
 	// Opened is as in a reading.Request.
 	Opened func(*parquetfile.Reader)
@@ -81,6 +81,8 @@ type Tally struct {
 	parts []atomic.Pointer[partition]
 	// The names of so many fields take nameBytes, and the doubts have so many cells.
 	fieldCount, nameBytes, doubted atomic.Int64
+	// overflowed counts the cells that have been left to a repair, though they were only in doubt.
+	overflowed atomic.Int64
 
 	// shedding guards droppedBytes, which is the size of a stripe when some were last dropped.
 	shedding     sync.Mutex
@@ -148,6 +150,7 @@ func newTally(config Config, newTotals func() Totals) *Tally {
 func (t *Tally) Restart(totals Totals) {
 	t.parts[0].Load().restart(totals)
 	t.counted = nil
+	t.overflowed.Store(0)
 	t.doubted.Store(0)
 }
 
