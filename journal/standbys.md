@@ -23,7 +23,7 @@ cost 2 s more on a window of 15 s, and has been measured at 9 to 16 s more on a 
 Two standbys gave the best times here. That was because all writers shared the cores, and each standby numbered its series afresh and encoded the window just as the leader needed them.
 [Both have since gone](seven-million-series.md). What remains is about 60 ns a point for the sums, and one request for each flush.
 
-## The choice: all of them
+## The first choice: all of them
 
 - **The roster knows no zones.** Five writers in three zones may have two in the leader's, and seven may have three. To be sure of a warm writer after that loss and
   one more failover takes three standbys of four, or four of six.
@@ -48,3 +48,23 @@ All four together are a tenth of the writers' time on A, and a seventh on C, so 
 
 **No number of standbys meets the targets of 200 and 500 ns.** With one gateway, which sends next to nothing, the five writers still used 1.1 cores in one such run.
 That is consensus with its heartbeats of 10 ms, and the benchmark's own changes and deletes. Spread over the customer's peak it is 560 ns a point.
+
+## Two heirs
+
+The question was asked again once [blocks](blocks.md) had made a fold cheaper, this time with standbys chosen by the election's own ranking. Each build ran three times on 16 cores of an idle machine,
+with five writers, `--realistic`, and all of feed C.
+
+| | All writers' CPU, ns a point | 15 crashes, ms late: median (range) |
+|---|---|---|
+| All four followers fold | 2,002; 2,160; 2,469 | 624 (479 to 859) |
+| The two that rank first | **1,693; 1,695; 1,709** | **578** (417 to 719) |
+
+So a standby costs at least 150 ns a point, of which the sums are a third. The guess had been 70, and that two fewer would not be worth a cold successor. Two were chosen, and three for seven writers, which answers the first objection above: any minority leaves one.
+One heir was not run, since the loss of a zone may take it with the leader.
+
+The second objection was that an election picks another writer. In 21 crashes and freezes at 1,500 changes a second on a busy machine, the winner had ranked first each time. But twice it had done so for under a second, and was no heir yet.
+The likely cause is that a restarted writer ranks last for 10 s, and then first again. It now counts as an heir while it is young, and 16 of 16 further winners were heirs.
+
+The measured build kept an heir for 10 s after it had ranked high. The product keeps it for five minutes, so that ranks which flap under overload end with every writer folding, and not with each reading the hour again and again.
+
+**What it costs.** A writer that is no heir still wins if both lack the last entries, or if an operator names it. Its first window is then seconds late, as in the first table. That was not seen, but nor were 10,000 changes a second tried.
