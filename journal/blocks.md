@@ -32,7 +32,7 @@ These are single runs of `BenchmarkShapes`, with the old and the new build side 
 | A random stripe value for each series | 381; 375 | 392; 411 | 1,272; 615 | 208; 179 | 115; 103 |
 
 A second tier takes 105 bytes a series for 113. So the three folds at a minute's end hold 306 bytes a series for 397. The leader of five writers peaked at 1.7 to 1.9 GiB with two million series, or about 950 bytes for each.
-Random stripe values only draw even: in three runs the new build took from 2% less to 20% more. A and B in one pass, which is how a backlog is summed, took 5 to 25% more in a noisy run.
+Random stripe values only draw even: the new build took 2% less here, and 20% more in an earlier run. A and B in one pass, which is how a backlog is summed, took 6 to 25% less on shared cores, and up to 27% more in a noisier run on separate ones.
 
 With 7 million series, `BenchmarkFold` took these milliseconds of processor time: opening a window 835 for 2,030, making it 1,901 for 2,474, adding it to the second tier 1,568 for 1,523, and making that 2,269 for 2,654.
 

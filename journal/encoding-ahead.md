@@ -24,7 +24,7 @@ Each build ran three times on 16 cores of an idle machine, with `keelson bench d
 | Before, without a run whose host withheld cores | 712 (578 to 904), of 8 | 1,207 and 1,380 | 554 to 993 |
 | [Blocks](blocks.md) and drafts | 640 (506 to 881), of 12 | 901 to 996 | 329 to 548 |
 | With early seals, in a later run | 624 (479 to 859), of 15 | | 324 to 493 |
-| With [two heirs](standbys.md#two-heirs) | 578 (417 to 719), of 15 | | 288 to 426 |
+| With [two heirs](standbys.md#two-heirs) | 581 (417 to 719), of 15 | | 288 to 426 |
 
 The ranges overlap, so only the whole step from the first row to the last is clear. Blocks were not timed without drafts, and the later run had other changes too. Seven million series were not run on real processes.
 In simulated time, with 100 ms of encoding, drafts take a calm window from 146 ms to under 50, and the second tier from 297 to under 180.

@@ -57,7 +57,7 @@ with five writers, `--realistic`, and all of feed C.
 | | All writers' CPU, ns a point | 15 crashes, ms late: median (range) |
 |---|---|---|
 | All four followers fold | 2,002; 2,160; 2,469 | 624 (479 to 859) |
-| The two that rank first | **1,693; 1,695; 1,709** | **578** (417 to 719) |
+| The two that rank first | **1,693; 1,695; 1,709** | **581** (417 to 719) |
 
 So a standby costs at least 150 ns a point, of which the sums are a third. The guess had been 70, and that two fewer would not be worth a cold successor. Two were chosen, and three for seven writers, which answers the first objection above: any minority leaves one.
 One heir was not run, since the loss of a zone may take it with the leader.
