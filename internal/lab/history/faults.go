@@ -42,6 +42,7 @@ func (p *player) crash(words) error {
 
 func (p *player) raise(words) error {
 	_, err := p.cluster.Propose(p.node.ctx, state.EncodeRaise(level.Newest))
+	p.cluster.tick(0) // Until a tick has brought the writers' undo window, orders get the default one.
 	return err
 }
 
