@@ -90,15 +90,14 @@ func TestNamesLeaveWithTheirLastPointAndReturnWithIt(t *testing.T) {
 	for _, table := range []string{"m", "m_1h", "all"} {
 		c.expire(table, hour(50), hour(1))
 	}
-	deleted, err := c.Maintenance.Delete(t.Context(), connect.NewRequest(&api.DeleteRequest{
+	_, err := c.Maintenance.Delete(t.Context(), connect.NewRequest(&api.DeleteRequest{
 		Id: model.NewID().String(), Table: "m", Tags: map[string]string{"k": "b"}, MinTime: api.TimeOf(0), MaxTime: api.TimeOf(hour(200).UnixNano()),
 	}))
 	check(t, err)
 	c.comesToAnswer("SHOW FIELD KEYS FROM m", "m [b boolean] [s string] [v integer]")
 	c.answers("SHOW TAG KEYS FROM m", "m [k]")
 	c.answers(`SHOW FIELD KEYS FROM "all"`, "")
-	_, err = c.Maintenance.Undo(t.Context(), connect.NewRequest(&api.UndoRequest{Id: model.NewID().String(), Indexes: []uint64{deleted.Msg.Index}}))
-	check(t, err)
+	c.write(fmt.Sprint("m,k=b,stray=x v=0.5,odd=1 ", late))
 	c.answers("SELECT sum(odd) FROM m WHERE stray = 'x'", "m [0 1]")
 }
 

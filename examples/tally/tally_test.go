@@ -115,7 +115,7 @@ func startBucket(t *testing.T) string {
 func startNode(t *testing.T, name, endpoint string) *database {
 	role, _, _ := strings.Cut(name, "-")
 	db := must(open(t.Context(), keelson.Config{
-		Name: name, Role: model.Role(role), Listen: "127.0.0.1:0", Dir: t.TempDir(),
+		Name: name, Role: model.Role(role), Listen: "127.0.0.1:0", Dir: t.TempDir(), UndoWindow: keelson.NoUndoWindow,
 		Bucket: "s3://keelson/tally", S3Endpoint: endpoint, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}))
 	ctx, stop := context.WithCancel(context.Background())
