@@ -54,17 +54,24 @@ Both builds then ran side by side on 16 cores each of an idle machine, three tim
 | With the test of the backlog | 3.7, 6.9, 7.1 | 141%, 67%, 59% | 5.2, 4.6, 4.2 | 0.80, 0.74, 0.73 s | 0.87, 0.88, 0.83 s |
 | The room alone | 7.4, 7.1, 6.2 | 75%, 72%, 76% | 5.6, 5.1, 4.7 | 0.29, 0.03, 0.05 s | 1.9, 1.4, 1.5 s |
 
-So about a tenth more is saved, and **the target of 90% is missed**. A profile of one writer of one core, which saved 93% on a busy machine, showed the core full: 34% for parsing, 25% for encoding, at least 14% for the checks of merges, and 2% for the bodies that it refused.
+So about a tenth more is saved, and **the target of 90% is missed**. Three later runs on 12 cores saved 86 and 90% of 6.1 and 5.3 million, and in one the search for what fits ended far too soon. A profile of one writer of one core, which saved 93% on a busy machine, showed the core full: 34% for parsing, 25% for encoding, at least 14% for the checks of merges, and 2% for the bodies that it refused.
 The search for what fits takes its best step of 3 s, which can end before the merges of those points are checked. That is the likely gap, and it was not proved. In simulated time, with no merges, 98% is saved at two and at five times what fits.
 
 A sender has at most two writes for each core in the line for the cores. In simulated time, one that offers ten times its share then adds 13% to another's p99. Without that it went from 0.24 to 2.6 s.
 
 ## A fold that lags
 
-The leader's folds had two fifths of its cores under overload, whatever they needed. While they lag by a second they now have four fifths, so its writes wait, its room shrinks, and its senders go to the other writers. A follower whose folds lag by 5 s gives them two fifths.
+Maintenance should come before ingest, and **no design for that is built in**. The leader's folds have two fifths of its cores under overload, whatever they need.
+[One attempt](folds-before-ingest.patch) gave them four fifths while they lagged by a second, and a follower's two fifths from 5 s on. Writes then wait, so the room shrinks.
 
-One writer of one core was offered about twice what it saved, once with each build, on a very busy machine. From their last post, its windows were whole after 2.8 and 5.6 s, where they took 8.8, 11 and 9.5 s. It saved about a tenth less, and so two windows had all their posts in 100 s, where three did.
-That is little evidence, and nothing was measured with several writers.
+On one writer of a very busy machine it seemed to help: windows were whole 3 to 6 s after their last post, in place of 9 to 11. It then ran three times beside the build without it on an idle machine, with three writers of one core and 4.2 million points a second of feed C:
+
+| Build | Posts saved in 10 s, at the median, of 3,000 | Windows whole in 100 s | Their lateness, s |
+|---|---|---|---|
+| Without | 2,090; 2,860; 2,990 | 0; 4; 5 | 9 to 29 |
+| With | 1,430; 1,830; 2,160 | 1; 2; 2 | 9 to 67 |
+
+So it cost a third of the points. A window is not whole before its last post, so that made the windows later too, and it was taken out again.
 
 | Option | Why not |
 |---|---|
@@ -97,6 +104,6 @@ So only a flush of over 4 s begins the bound, and none does while the writer hol
 - A flood that meets a writer with no bound is taken for its first 4 s. At ten times what a narrow store takes, those 200 writes time out.
 - Senders share the room and the cores, but not a link to the store. So a flood on a narrow one still slows the others.
 - The check of files is a second rule, and memory has a wait of its own.
-- A follower that keeps no fold does not slow down for the leader's.
+- Ingest does not give way to a fold that lags.
 - A store on which every upload takes over 4 s, however small, keeps the room at its least: 64 KiB and one large write.
 - An outage looks like a narrow store. So the first burst after one of over 4 s is refused in part: 20 of 100 writes in one run, and none of the next burst.

@@ -15,7 +15,16 @@ Five builds ran side by side, three times, on six cores each of an otherwise idl
 | And of segments, which is not built in | 258, 271, 283 | 534, 714, 1,557 | 105 to 111 |
 | That with `no_sync=true` | 161, 168, 168 | 398, 564, 618 | 97 to 101 |
 
-So **both targets are missed**. The pause made the runs alike, and `no_sync` saves 100 ms. The copies showed no gain beyond the noise here, though they halve an upload's p99 in simulated time.
+Four builds then ran on eight cores each, with half the load and no compactor, for 20 s:
+
+| Build | Median, ms | p99, ms | Writes to the bucket a second |
+|---|---|---|---|
+| Before | 183, 213, 231 | 487, 585, 715 | 98 to 112 |
+| Three kinds of write | 243, 243, 257 | 625, 628, 692 | 87 to 88 |
+| And early copies of flushes | 232, 234, 252 | 509, 534, 552 | 93 to 97 |
+| And `no_sync=true` | 136, 140, 151 | 302, 321, 358 | 85 to 87 |
+
+So **both targets are met only with `no_sync`**, which saves 100 ms. Copies take about 100 ms off the p99. The even pause is slower than the old one here, probably because so short a run spends the old burst of 200 files at pauses of 20 ms. A longer run was not made.
 
 With 200 small tables that each get one write a second, on five writers (`keelson bench tenants --realistic`), three runs side by side on an idle machine gave:
 

@@ -129,35 +129,17 @@ func (q *queue) Backlog() time.Duration {
 
 type foldKey struct{}
 
-// FoldStanding is whether a writer leads, and how long ago its folds last held every file.
-type FoldStanding struct {
-	Leads bool
-	Lag   time.Duration
-}
-
-// Maintenance comes before ingest. A fold that lags takes cores from the parsing of writes, which then wait, so the writer
-// admits fewer. The leader does so first, and its clients go to the others. Those follow once they lag far too.
-const leaderLags, standbyLags = time.Second, 5 * time.Second
-
-func (s FoldStanding) work() model.Work {
-	switch {
-	case s.Leads && s.Lag >= leaderLags:
-		return lateFold
-	case s.Leads || s.Lag >= standbyLags:
-		return fold
-	}
-	return standby
-}
-
-// Folding returns a context whose tasks sum a live window, and so have a queue of their own. The leader's wait behind no
-// backlog. Nobody waits for those of another writer, so while they keep up they get the least share of the cores, and half at most.
-func Folding(ctx context.Context, standing func() FoldStanding) context.Context {
-	return context.WithValue(ctx, foldKey{}, standing)
+// Folding returns a context whose tasks sum a live window, and so have a queue of their own. While leads reports true
+// they wait behind no backlog. Otherwise nobody waits for them, and they get the least share of the cores, and half at most.
+func Folding(ctx context.Context, leads func() bool) context.Context {
+	return context.WithValue(ctx, foldKey{}, leads)
 }
 
 func (q *queue) Acquire(ctx context.Context) (release func(), err error) {
-	if standing, folds := ctx.Value(foldKey{}).(func() FoldStanding); folds {
-		q = q.queueOf(standing().work())
+	if leads, folds := ctx.Value(foldKey{}).(func() bool); folds && leads() {
+		q = q.queueOf(fold)
+	} else if folds {
+		q = q.queueOf(standby)
 	}
 	granted := make(chan struct{})
 	of, _ := ctx.Value(askingKey{}).(*asking)

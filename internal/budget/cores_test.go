@@ -146,17 +146,17 @@ func TestLongTasksDoNotShutWritesOut(t *testing.T) {
 	})
 }
 
-func TestAFoldGivesWayToIngestUntilItLeadsOrLags(t *testing.T) {
-	for standing, due := range map[FoldStanding]time.Duration{{}: 80, {Leads: true}: 33, {Lag: leaderLags}: 80, {true, leaderLags}: 8, {Lag: standbyLags}: 33} {
+func TestAStandbyGivesWayToIngestUntilItLeads(t *testing.T) {
+	for leads, due := range map[bool]time.Duration{false: 80, true: 33} {
 		synctest.Test(t, func(t *testing.T) {
 			l := &load{Budget: New(Config{Cores: 2})}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
 			l.run(ctx, model.IngestWork, 8, time.Millisecond)
-			l.run(Folding(ctx, func() FoldStanding { return standing }), model.RollupWork, 8, time.Millisecond)
+			l.run(Folding(ctx, func() bool { return leads }), model.RollupWork, 8, time.Millisecond)
 			l.tasks.Wait()
 			if percent := 100 * l.cores.queueOf(model.IngestWork).used / (2 * time.Second); (percent - due).Abs() > 3 {
-				t.Errorf("%+v: ingest had %d%% of the cores", standing, percent)
+				t.Errorf("leading: %v; ingest had %d%% of the cores", leads, percent)
 			}
 		})
 	}

@@ -40,9 +40,7 @@ func (w *Runner) newFolds() *plan.Folds {
 }
 
 func (w *Runner) folding(ctx context.Context) context.Context {
-	return budget.Folding(ctx, func() budget.FoldStanding {
-		return budget.FoldStanding{Leads: w.terms.Load() > 0, Lag: time.Duration(w.foldLag.Load())}
-	})
+	return budget.Folding(ctx, func() bool { return w.terms.Load() > 0 })
 }
 
 // KeepFolds has the busy windows summed as they fill, until ctx ends. A writer must run it whether or not it leads, so
@@ -63,9 +61,8 @@ func (w *Runner) KeepFolds(ctx context.Context) error {
 		} else {
 			w.folds.Rest()
 		}
-		warmth := w.warmth()
-		if w.foldLag.Store(int64(warmth.Lag)); w.deps.Warmth != nil {
-			w.deps.Warmth(warmth)
+		if w.deps.Warmth != nil {
+			w.deps.Warmth(w.warmth())
 		}
 		if w.deps.Runtime.Sleep(ctx, timers.Clock) != nil {
 			break

@@ -34,8 +34,6 @@ type Runner struct {
 	calls  *calls
 	// terms counts the calls of Lead that are under way.
 	terms atomic.Int64
-	// foldLag is the last Warmth.Lag.
-	foldLag atomic.Int64
 	// leading is the progress of its last term.
 	leading     atomic.Pointer[progress]
 	heldUp      heldUp
