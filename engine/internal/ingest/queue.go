@@ -20,7 +20,7 @@ const (
 	startUp = time.Second
 	// A write is refused if its tables would keep the oldest write of its flush waiting for over longestWait, which
 	// leaves time for the commit before Telegraf gives up. One that has under shortWait of other work ahead never is.
-	longestWait, shortWait = 3 * time.Second, 500 * time.Millisecond
+	longestWait, shortWait = 2500 * time.Millisecond, 500 * time.Millisecond
 )
 
 var errBucketBusy = model.Refuse(model.Overloaded, "this writer has more files to upload than the bucket takes in time: send fewer tables in a batch, or batches less often")
