@@ -75,4 +75,9 @@ all their viewers wait for, never ended, and held their places. Two changes foll
 | Before both | 1,244; 480 | 3,027; 3,157 | 1,891; 1,566 |
 | After | 349; 0 | 254; 0 | 84; 0 |
 
-Those are single runs with three hours of history and a million points a second. Other work shared the cores during the first, and the two changes were not measured apart. **The run at full size has not been repeated since.**
+Those are single runs with three hours of history and a million points a second. Other work shared the cores during the first, and the two changes were not measured apart.
+
+**At full size it collapsed again.** One run each at 3,000, 2,100 and 1,500 queries a second, with 6 or 12 hours of history, refused or gave up on 84 to 98% in calm. No answer was wrong.
+The host withheld almost half of the cores' time, and writes took up to 12 s, so these runs say little of capacity. But the panels by site still took 30 s, and each answer took more processor time than in the first runs.
+So the new order is not shown to help there, and may do harm: it slows the large queries for whose results others wait. The next suspects are that those waiters fill the 256 places of a node,
+and that eight readers which all start cold under full load never catch up. Neither was traced. Start with a profile of one reader in that run, on a quiet machine.

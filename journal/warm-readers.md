@@ -37,4 +37,4 @@ These are single runs of `keelson bench dashboard-mix` on four busy cores, with 
 | 120 queries a second, 2 million points a second, six hours of history | 1,364 | 215 | 2.8 s |
 | 450 queries, a million points, three hours | 349 | 86 | 1.2 s |
 
-With a day of history and a bucket that takes 40 ms, a reader was ready after 5.7 to 7.4 s. That cluster was [overloaded](few-series.md#alerts), so it gave no figure for the p99.
+With a day of history and a bucket that takes 40 ms, a reader was ready after 5.7 to 7.4 s. That cluster was [overloaded](few-series.md#alerts), so it gave no figure for the p99. On a host that withheld half of the cores, one took 13 s from its start, which includes its join.
