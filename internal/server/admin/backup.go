@@ -99,7 +99,7 @@ func (r Recovery) beginBackup(ctx context.Context, view *state.View, req *api.Ba
 	}
 	id := model.NewIDAt(r.node.Now())
 	hold := view.Jobs().HoldOf(id, req.Name, keep, view.Position().Index, jobs.Clock(view.Clock()))
-	if view.Level() >= level.Seven {
+	if view.Level() >= level.Seven && !view.Catalog().Paged() { // A hold that lists no table is for all of them.
 		hold.Tables = view.Jobs().ListTables(nil, view.Tables())
 	}
 	if r.relayed {
