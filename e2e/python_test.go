@@ -67,7 +67,7 @@ func TestAnEngineInPythonRollsUpAndErasesAcrossAFailover(t *testing.T) {
 
 	c.leader().Kill()
 	write(row(4, "t1", 5))
-	c.keelson("delete", "energy", "--tag", "turbine=t2", "--from", "now-2h", "--to", "now", "--yes")
+	c.keelson("delete", "energy", "--tag", "turbine=t2", "--from", "now-2h", "--to", "now", "--erase", "--yes")
 	awaitStored("energy", row(0, "t1", 10), row(2, "t1", 30), row(4, "t1", 5))
 	awaitStored("minutes", row(0, "t1", 45))
 }

@@ -36,12 +36,7 @@ func TestAWriterRefusesACopyFromBeforeItsStopThatNamesAllThatItApplied(t *testin
 			c.stop("w3")
 
 			n := early.start("w3", model.Writer)
-			early.await("it stops or looks for its peers", func() bool {
-				return len(n.ended) > 0 || strings.Contains(n.Status().Waiting, "too few")
-			})
-			if len(n.ended) == 0 {
-				t.Fatal("it runs on the copy")
-			}
+			early.await("it stops", func() bool { return len(n.ended) > 0 })
 			if err := <-n.ended; err == nil || !strings.Contains(err.Error(), "older copy") {
 				t.Errorf("it ended with %v", err)
 			}

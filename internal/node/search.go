@@ -160,10 +160,10 @@ func (n *Node) checkHome() error {
 	case n.cfg.Role != model.Writer || !n.away():
 		return nil
 	case !place.IsNamedBy(home):
-		return fmt.Errorf("this directory belongs to %s, and not to %v. Correct the bucket. To join a copy that has been promoted or restored, "+
+		return fmt.Errorf("this directory belongs to the cluster in %s, and not to one in %v. Correct the bucket. To join a copy that has been promoted or restored, "+
 			"start on an empty directory", home, place)
 	case !n.cfg.SameStore:
-		return fmt.Errorf("this directory belongs to %s, and not to %v. If that is the same store at another address, start it once with --same-store. "+
+		return fmt.Errorf("this directory belongs to the cluster in %s, and not to one in %v. If that is the same store at another address, start it once with --same-store. "+
 			"To join a copy that has been promoted or restored, start on an empty directory", home, place)
 	}
 	return nil

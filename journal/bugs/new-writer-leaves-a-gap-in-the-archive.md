@@ -10,4 +10,4 @@
 
 **Cost.** If the only writers with the entries cannot use the bucket, no write is confirmed while an order can be undone. Builds of level 5 do not say what they hold.
 
-**Test.** `TestNewWritersLeaveTheArchiveToOneThatHasItsEntries`.
+**Test.** `TestANewWriterLeavesTheArchiveToOneThatHasItsEntries`.

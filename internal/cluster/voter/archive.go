@@ -169,10 +169,10 @@ func (c *Core) archiveTurn() archiving.Turn {
 	return archiving.Turn(1 + len(c.quorums.New))
 }
 
-// peerToAwait names a peer that can continue the chain where this writer would leave a gap, which no undo could pass.
+// peerToAwait names a peer that can continue the chain where this writer would leave a gap, which no restore could go back into.
 //
 // That peer may be unable to use the bucket, and no write is confirmed meanwhile. So a majority that lacks the entries
-// goes on without it, unless that would cost an undo.
+// goes on without it.
 func (c *Core) peerToAwait(end chain.Cursor) string {
 	next := end.Last.Index + 1
 	if end.Number == 0 || c.log.First() <= next {

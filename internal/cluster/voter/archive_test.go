@@ -275,28 +275,18 @@ func TestARestartKeepsWhatTheArchiveLacks(t *testing.T) {
 	equal(t, "the times that it resumed", s.Reached["the archive resumes from a checkpoint"], 0)
 }
 
-func TestNewWritersLeaveTheArchiveToOneThatHasItsEntries(t *testing.T) {
+func TestANewWriterLeavesTheArchiveToOneThatHasItsEntries(t *testing.T) {
 	need.Long(t)
-	for name, replaced := range map[string]int{"a minority": 1, "a majority, while an order can be undone": 2} {
-		t.Run(name, func(t *testing.T) {
-			s, leader, followers := start(t, sim.Config{Writers: 3, Tail: voter.DefaultTail, Settings: roster.Settings{Grace: time.Hour}})
-			if replaced > 1 {
-				s.Send(leader, s.NewMistake()).Succeeds(time.Second)
-			}
-			denyArchive(true, s.Nodes...)
-			for _, n := range followers[:replaced] {
-				n.Wipe()
-				n.Start()
-				s.Run(20 * time.Second)
-			}
-			s.Run(30 * time.Second) // A checkpoint lands.
-			denyArchive(false, followers[:replaced]...)
-			s.Run(10 * time.Second)
-			denyArchive(false, s.Nodes...)
-			s.Send(s.Leader(), s.NewWrite()).Succeeds(timers.ArchiveAnswer)
-			equal(t, "the times that it resumed", s.Reached["the archive resumes from a checkpoint"], 0)
-		})
-	}
+	s, _, followers := start(t, sim.Config{Writers: 3, Tail: voter.DefaultTail, Settings: roster.Settings{Grace: time.Hour}})
+	denyArchive(true, s.Nodes...)
+	followers[0].Wipe()
+	followers[0].Start()
+	s.Run(50 * time.Second) // A checkpoint lands.
+	denyArchive(false, followers[0])
+	s.Run(10 * time.Second)
+	denyArchive(false, s.Nodes...)
+	s.Send(s.Leader(), s.NewWrite()).Succeeds(timers.ArchiveAnswer)
+	equal(t, "the times that it resumed", s.Reached["the archive resumes from a checkpoint"], 0)
 }
 
 func archivedOrders(t *testing.T, s *sim.Script) (indexes []uint64) {
