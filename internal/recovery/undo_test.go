@@ -377,11 +377,12 @@ func TestNoSwapMakesAMistakeLast(t *testing.T) {
 	}
 }
 
-// claimMerge opens the merge of some files of wind, and returns its end.
+// claimMerge opens the merge of some files of one table and shard, and returns its end.
 func (r ruin) claimMerge(t *testing.T, inputs ...model.File) *logpb.JobEnd {
-	merged := r.upload(t, "wind", jobs.HullOf(inputs))
-	job := &logpb.Job{Id: r.ID().Bytes(), Kind: jobs.Compaction, Table: "wind", MinTime: merged.Span.Min, MaxTime: merged.Span.Max, Outputs: []string{merged.Key}}
-	result := &logpb.JobResult{Outputs: []*logpb.JobResult_Output{{Key: merged.Key, MinTime: job.MinTime, MaxTime: job.MaxTime, Rows: 2, Bytes: 4}}}
+	table, shard := inputs[0].Table, inputs[0].Shard
+	merged := r.upload(t, table, jobs.HullOf(inputs))
+	job := &logpb.Job{Id: r.ID().Bytes(), Kind: jobs.Compaction, Table: table, Shard: shard, MinTime: merged.Span.Min, MaxTime: merged.Span.Max, Outputs: []string{merged.Key}}
+	result := &logpb.JobResult{Outputs: []*logpb.JobResult_Output{{Key: merged.Key, Shard: shard, MinTime: job.MinTime, MaxTime: job.MaxTime, Rows: 2, Bytes: 4}}}
 	result.ReadIndex = r.command(t, &logpb.JobsCommand{Change: &logpb.JobsCommand_Claim{Claim: job}})
 	for _, input := range inputs {
 		result.Rewritten = append(result.Rewritten, jobs.InputOf(input))
@@ -412,6 +413,49 @@ func TestAMergeCarriesHiddenRows(t *testing.T) {
 				check(t, r.end(end))
 			}
 			r.shows(t, want...)
+		}
+	}
+}
+
+// The job reads the only record of an hour behind its shield. The undo then withdraws what the rollup has made since the
+// order, and must not take the job's work for that.
+func TestAJobThatLandsAfterAnUndoKeepsTheRowsBehindAShield(t *testing.T) {
+	mistakes := map[string]func(*testing.T, ruin) []uint64{
+		"a reopen": func(t *testing.T, r ruin) []uint64 {
+			r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Clear{Clear: jobs.Retention}})
+			return []uint64{r.byMistake().reopen(t)}
+		},
+		"a drop, and the rollup is set again": func(t *testing.T, r ruin) []uint64 {
+			drop := r.byMistake().drop(t, "hours")
+			r.byMistake().setRollup(t, "hours")
+			return []uint64{drop, r.State.Position().Index}
+		},
+	}
+	begin := map[string]func(*testing.T, ruin, model.File) *logpb.JobEnd{
+		"a merge": func(t *testing.T, r ruin, sums model.File) *logpb.JobEnd { return r.claimMerge(t, sums) },
+		"an erasure that finds no row": func(t *testing.T, r ruin, sums model.File) *logpb.JobEnd {
+			job := &logpb.Job{Kind: jobs.Delete, Table: "hours", Cause: r.State.View().Jobs().Table("hours").Deletes[0].Index, MaxTime: firstHour.Max}
+			r.open(t, job)
+			return &logpb.JobEnd{Id: job.Id, Result: &logpb.JobResult{ReadIndex: r.State.Position().Index, Unchanged: []*logpb.JobResult_Input{jobs.InputOf(sums)}}}
+		},
+	}
+	for mistake, err := range mistakes {
+		for job, begin := range begin {
+			t.Run(mistake+", "+job, func(t *testing.T) {
+				r := newRuin(t)
+				raw := r.save(t, firstHour)
+				sums := r.rollUp(t, "hours", firstHour)
+				r.expire(t, raw)
+				tags := []*logpb.RowDelete_Tag{{Name: "turbine", Value: "absent"}}
+				r.order(t, &logpb.Order{Table: "hours", Action: &logpb.Order_Delete{Delete: &logpb.RowDelete{Id: r.ID().Bytes(), MaxTime: firstHour.Max, Tags: tags}}})
+				orders := err(t, r)
+				end := begin(t, r, sums)
+				r.undo(t, orders...)
+				check(t, r.end(end))
+				if times := r.counted("hours"); times != 1 {
+					t.Errorf("the hour is counted %d times", times)
+				}
+			})
 		}
 	}
 }

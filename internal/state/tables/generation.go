@@ -36,7 +36,20 @@ func (h *hiding) generationAt(f *model.File, read uint64) Generation {
 			break
 		}
 	}
+	g.ceiling = min(g.ceiling, h.sparedBefore(f, read))
 	return g
+}
+
+// sparedBefore returns the lowest date at which a delete that came after a job's read would take rows that it spares in a
+// file, or notFinal. Those lay behind a shield, which an undo may have taken away before the job lands.
+func (h *hiding) sparedBefore(f *model.File, read uint64) uint64 {
+	lowest, unread := uint64(notFinal), h.deletesAfter(read)
+	for i := range unread {
+		if after := unread[i].Record.After; f.Seen() < after && after <= read && unread[i].mayMatch(f) {
+			lowest = min(lowest, after)
+		}
+	}
+	return lowest
 }
 
 // isKeptAt reports whether a job that read at an index knew of the delete, and has kept its rows.
