@@ -47,6 +47,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [Keeping readers light under load](light-readers.md): What made paged readers grow, and what limits the rate of changes?
 - [Remembering ids](id-memory.md): How does a retry get its first answer?
 - [What a replica pays for a change](apply-speed.md): Where did the time to apply an entry go?
+- [What a request and an idle writer cost](requests-and-idling.md): Why is a request surveyed on the wire, and where does idle time go?
 - [The memory that requests and replies hold](replies.md): How are large requests and slow clients bounded?
 - [Time, and the settings that destroy data](time.md): Why does retention not follow the clocks?
 
