@@ -78,7 +78,9 @@ func drawPanel(t *rapid.T) (p panel) {
 	p.Step.Every = time.Second * rapid.SampledFrom([]time.Duration{0, 20, 4, 3}).Draw(t, "every")
 	p.Step.Offset = time.Second * rapid.SampledFrom([]time.Duration{0, 0, 2}).Draw(t, "offset")
 	p.Needs = rapid.SampledFrom([]Needs{Sums, Totals, Last, First, Sums | First | Last}).Draw(t, "needs")
-	p.Filter = rapid.SampledFrom([]*Filter{nil, nil, having("f", points.Float), having("g", points.Text), having("g", points.Integer)}).Draw(t, "filter")
+	if rapid.IntRange(0, 4).Draw(t, "filtered") == 2 { // A filter leaves out most ways to an answer, so it is rare.
+		p.Filter = rapid.SampledFrom([]*Filter{having("f", points.Float), having("g", points.Text), having("g", points.Integer)}).Draw(t, "filter")
+	}
 	return p
 }
 
