@@ -53,6 +53,20 @@ The race is now only for a follower with at most two troubled calls in its last 
 
 To drop the race altogether was not built. Against a bucket that hangs, a trial takes over a second longer.
 
+## A long upload that hangs
+
+At first the long upload was checked only after two attempts had failed. A leader whose uploads of over 1 MiB hung then led on for two to three minutes, and the limit of its test had been raised from 10 s to fit.
+The limit is back. A stall now says whether the upload is long, and if that is still silent 4.5 s later, each follower sends one of its own. The leader gives way if four of its own fail, while short writes work. The rollup lands after 8.9 s.
+
+| Option | Why not |
+|---|---|
+| One handover once nothing has landed for some seconds | Each fault that all share would cost a term, and the same test demands none. |
+| The check at the first stall | It would add 1 MiB for each follower to a store that is merely slow. |
+| The leader's 14 runs in a row | Each takes 1.75 s to fail. |
+| Its 14 runs at once | They would fill a narrow link that every writer has, and so move the lead. |
+
+Four runs are weaker evidence than the one in a million of the other checks. If only long uploads hang, by chance and for all writers, a leader whose upload and its copies have all hung loses to a pass with the fourth power of that chance.
+
 ## What failed
 
 - **A long upload that decides by one stall.** A follower's got through by its repeats, and the leader's waited for its limiter. That moved the lead once or twice in five minutes on a store that throttles all. Each is now sent once, and counts only after a short one has worked.
@@ -71,4 +85,3 @@ One handover with no evidence, after half a minute, would cure that. It was not 
 A shared fault that begins between a follower's pass and the leader's match costs a term, if the leader was already behind. With the ailing machine changing every 20 s, that happened in one run of six.
 A second pass after the lost match would cure it, for about a second more in each handover. That was not built.
 
-If only the leader's uploads of over 1 MiB hang, it gives way once they have timed out, after two to three minutes. That took 10 s while followers sent whole outputs.

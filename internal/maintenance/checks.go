@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/lead"
@@ -27,6 +29,8 @@ const (
 	// It stays if that has not shown in matchRounds. Its runs are runSpacing apart, so that a fault of a moment fails few.
 	matchRounds = 4
 	runSpacing  = 40 * time.Millisecond
+	// hangingRuns is how often a leader tries a task at which its own work has long hung.
+	hangingRuns = 4
 )
 
 // trialLimit keeps trials from leaving behind the stuck calls that would stop this node as leader.
@@ -56,7 +60,7 @@ func (c *checker) passing(n needs, wanted int, went func(tally)) (checks []task)
 			return err
 		})
 	}
-	for _, t := range n.tasks {
+	for _, t := range slices.Concat(n.tasks, n.hanging) {
 		checks = append(checks, func(ctx context.Context) error { return c.unlessStalled(ctx, t) })
 	}
 	return checks
@@ -69,6 +73,9 @@ func (c *checker) matching(n needs, pass lead.Pass) (checks []task) {
 	}
 	for _, t := range n.tasks {
 		checks = append(checks, func(ctx context.Context) error { return c.match(ctx, t) })
+	}
+	for _, t := range n.hanging {
+		checks = append(checks, func(ctx context.Context) error { return c.matchOverlapping(ctx, t, pass) })
 	}
 	return checks
 }
@@ -207,4 +214,23 @@ func (c *checker) match(ctx context.Context, t task) (err error) {
 		}
 	}
 	return err
+}
+
+// matchOverlapping fails if every run of a task does. Each begins once the follower would have finished the one before, so
+// on a leader that is as quick they do not compete for its link.
+func (c *checker) matchOverlapping(ctx context.Context, t task, pass lead.Pass) error {
+	var excused atomic.Bool
+	runs := c.Runtime.NewGroup()
+	for i := 0; i < hangingRuns && !excused.Load() && ctx.Err() == nil; i++ {
+		runs.Go(func() {
+			if err := t(ctx); err == nil || errors.Is(err, errNoEvidence) {
+				excused.Store(true)
+			}
+		})
+		_ = c.Runtime.Sleep(ctx, max(runSpacing, pass.Took)) // The loop sees ctx end.
+	}
+	if runs.Wait(); excused.Load() {
+		return nil
+	}
+	return errOutdone
 }

@@ -35,6 +35,8 @@ const (
 type needs struct {
 	requests []request
 	tasks    []task
+	// hanging are tasks that fail by a long silence, so the leader's runs of them overlap.
+	hanging []task
 }
 
 // gateNeeds is what a takeover takes: the probe, the head, and the seals that the leader has not made.
@@ -57,6 +59,8 @@ func (c *checker) needsOf(view *state.View, u undone) (n needs, _ error) {
 		return c.gateNeeds(view), nil
 	case aLongUpload:
 		return needs{tasks: []task{c.uploadLong}}, nil
+	case aSilentUpload:
+		return needs{hanging: []task{c.uploadLong}}, nil
 	}
 	job := u.job
 	for i, key := range job.Outputs[:min(len(job.Outputs), 2)] {

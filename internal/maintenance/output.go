@@ -18,7 +18,7 @@ var errSealed = errors.New("the key has been sealed")
 
 func (w *worker) uploadAll(ctx context.Context, job *logpb.Job, objects []object) error {
 	moved := make([]atomic.Int64, len(objects))
-	step := w.progress.beginUpload(job, sizeOf(objects), func() (all int64) {
+	step := w.progress.beginUpload(job, objects, func() (all int64) {
 		for i, o := range objects {
 			all += min(moved[i].Load(), int64(len(o.body))) // Copies get it no further.
 		}

@@ -81,6 +81,8 @@ type step struct {
 	seen  int64
 	// extra is the time that the step was first allowed.
 	extra time.Duration
+	// long is set for an upload of an object that a proxy's limit may stop.
+	long bool
 
 	began, alive, deadline time.Time
 	failure                error
@@ -97,8 +99,9 @@ func (p *progress) beginCall(job *logpb.Job, abandon func()) *step {
 }
 
 // beginUpload starts the step of an upload. The store may take all of its bytes at once, and only then its time for them.
-func (p *progress) beginUpload(job *logpb.Job, size int64, moved func() int64) *step {
-	return p.add(&step{job: job, what: anUpload, moved: moved}, p.uploadTime(size))
+func (p *progress) beginUpload(job *logpb.Job, objects []object, moved func() int64) *step {
+	long := slices.ContainsFunc(objects, func(o object) bool { return len(o.body) >= longUpload })
+	return p.add(&step{job: job, what: anUpload, moved: moved, long: long}, p.uploadTime(sizeOf(objects)))
 }
 
 func (p *progress) uploadTime(size int64) time.Duration {
@@ -181,7 +184,11 @@ type holdup struct {
 	began time.Time
 }
 
-var errStalled = errors.New("shows no sign of life")
+var (
+	errStalled = errors.New("shows no sign of life")
+	// Followers know errLongUploadStalled by its words, in a setback.
+	errLongUploadStalled = fmt.Errorf("an upload of over 1 MiB %w", errStalled)
+)
 
 // holdups returns the oldest first.
 func (p *progress) holdups() (found []holdup) {
@@ -193,11 +200,18 @@ func (p *progress) holdups() (found []holdup) {
 		switch {
 		case s.failure != nil:
 			found = append(found, holdup{s.job, fmt.Errorf("%s fails: %w", s.what, s.failure), s.began})
+		case now.After(s.deadline) && s.long:
+			found = append(found, holdup{s.job, errLongUploadStalled, s.began})
 		case now.After(s.deadline):
 			found = append(found, holdup{s.job, fmt.Errorf("%s %w", s.what, errStalled), s.began})
 		}
 	}
 	return found
+}
+
+// hasSilentUpload reports whether a long upload has stalled, and has not gone on since.
+func (p *progress) hasSilentUpload() bool {
+	return slices.ContainsFunc(p.holdups(), func(h holdup) bool { return errors.Is(h.err, errLongUploadStalled) })
 }
 
 // abandonProbe ends the attempt at the probe, if one is under way.

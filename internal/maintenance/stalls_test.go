@@ -152,6 +152,20 @@ func TestALeaderWhoseUploadsAloneAreNotStoredGivesWay(t *testing.T) {
 	})
 }
 
+// A trial gives the executor one file of a job.
+func TestALeaderWhoseExecutorAloneFailsLateInAJobGivesWay(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.dueWindow()
+		c.write("raw", point(-10*time.Minute, "c", 4))
+		_, nodes := c.newWriters(using(toy{afterRead: func(_ context.Context, inputs []model.File) error {
+			return unless(len(inputs) < 2, "out of memory")
+		}}), spared, spared)
+		time.Sleep(time.Minute)
+		known.Bug(c.t, unless(aRollup.done(c), "it leads on, and the window has not landed"))
+		c.equal("the failure is named", strings.Contains(nodes[0].whyBehind(), "out of memory"), true)
+	})
+}
+
 // bulky is an executor whose rollups are long.
 type bulky struct{ toy }
 
@@ -161,10 +175,9 @@ func (x bulky) Rollup(ctx context.Context, objects model.Objects, task model.Rol
 	return output, err
 }
 
-// A proxy's limit spares every short write. An upload that hangs is first taken for one on a slow store, until it times out.
+// A proxy's limit, or a link that drops full packets, spares every short write.
 func TestALeaderWhoseLongUploadsAloneFailGivesWay(t *testing.T) {
 	need.Long(t)
-	within := map[string]time.Duration{"fail": 10 * time.Second, "hang": 3 * time.Minute}
 	for name, fault := range map[string]func(context.Context, func() error) error{"fail": failWith(errLost), "hang": hang} {
 		for struck, moves := range map[int]int{1: 1, 3: 0} {
 			t.Run(fmt.Sprint(name, " on ", struck), func(t *testing.T) {
@@ -176,9 +189,9 @@ func TestALeaderWhoseLongUploadsAloneFailGivesWay(t *testing.T) {
 					}
 					w, _ := c.newWriters(options...)
 					if moves > 0 {
-						c.until("the rollup", within[name], func() bool { return aRollup.done(c) })
+						t.Log("done after", c.until("the rollup", 10*time.Second, func() bool { return aRollup.done(c) }))
 					}
-					time.Sleep(time.Minute + within[name])
+					time.Sleep(4 * time.Minute)
 					c.equal("moves", w.moved(), moves)
 					stored := slices.DeleteFunc(c.keys(), func(key string) bool { return c.size(key) < longUpload })
 					c.equal("long objects", len(stored), moves)
@@ -186,6 +199,46 @@ func TestALeaderWhoseLongUploadsAloneFailGivesWay(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestLongUploadsThatHangByChanceOrAreSlowForAllMoveNothing(t *testing.T) {
+	need.Long(t)
+	hangs := func(share float64) func(context.Context, func() error) error {
+		lost := sometimes(share, errLost)
+		return func(ctx context.Context, call func() error) error {
+			if err := lost(ctx, call); !errors.Is(err, errLost) {
+				return err
+			}
+			return hang(ctx, call)
+		}
+	}
+	slow := func(ctx context.Context, call func() error) error {
+		return cmp.Or(machine.System().Sleep(ctx, 20*time.Second), call())
+	}
+	for name, fault := range map[string]option{
+		"3 writes in 10 hang":      onWrite("", hangs(0.3)),
+		"6 writes in 10 hang":      onWrite("", hangs(0.6)),
+		"3 long writes in 10 hang": onLongWrites(hangs(0.3)),
+		"6 long writes in 10 hang": onLongWrites(hangs(0.6)),
+		"long writes take 20 s":    onLongWrites(slow),
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				struck := always(using(bulky{}), fault)(c)
+				c.rollUp("raw", "sums", time.Second)
+				w, _ := c.newWriters(struck, struck, struck)
+				for range 30 {
+					c.write("raw", point(time.Since(epoch), "a", 1))
+					time.Sleep(10 * time.Second)
+				}
+				c.equal("moves", w.moved(), 0)
+			})
+		})
+	}
+}
+
+func onLongWrites(fault func(context.Context, func() error) error) option {
+	return func(n *node) { n.longWrites = fault }
 }
 
 func TestAnUploadThatKeepsMovingHasNotStalled(t *testing.T) {

@@ -35,9 +35,13 @@ const (
 	theGate = "gate"
 	// aLongUpload names the one thing that no small request shows. It is tried only once uploads have failed again and again.
 	aLongUpload = "long upload"
+	// aSilentUpload names the same check, for a long upload that has stalled and then stayed silent for longSilence.
+	// A shorter silence is more likely a slow store, which the check would burden.
+	aSilentUpload = "silent upload"
+	longSilence   = 3 * stallAfter
 )
 
-// undone is work that the leader may be failing at. The two above have no job.
+// undone is work that the leader may be failing at. Those above have no job.
 type undone struct {
 	name string
 	job  *logpb.Job
@@ -53,7 +57,7 @@ func (u undone) exactly() string {
 }
 
 // undoneWork lists the failures, the latest first; then the deletes that wait for files which the leader cannot
-// read; then the long upload.
+// read; then the long upload. A silent one comes first, since it has waited already.
 func undoneWork(view *state.View) (found []undone) {
 	add := func(job *logpb.Job) { found = append(found, undone{jobs.KindName(job.Kind) + " " + job.Table, job}) }
 	setbacks := slices.SortedStableFunc(failures(view), func(a, b *logpb.Setback) int { return cmp.Compare(b.Job.Index, a.Job.Index) })
@@ -70,7 +74,15 @@ func undoneWork(view *state.View) (found []undone) {
 	if slices.ContainsFunc(setbacks, func(s *logpb.Setback) bool { return s.Attempts > 1 && s.Job.Copies > 0 }) {
 		found = append(found, undone{name: aLongUpload})
 	}
+	if slices.ContainsFunc(setbacks, func(s *logpb.Setback) bool { return longSilent(view, s) }) {
+		found = slices.Insert(found, 0, undone{name: aSilentUpload})
+	}
 	return found
+}
+
+// longSilent reports whether a job is still at the long upload that stalled longSilence ago.
+func longSilent(view *state.View, s *logpb.Setback) bool {
+	return s.Failure == errLongUploadStalled.Error() && view.Jobs().Job(s.Job.Id) != nil && view.Clock().Wall-s.At >= int64(longSilence)
 }
 
 // trials is what a follower remembers, to bound the cost of its trials.
@@ -175,6 +187,9 @@ func (w *Runner) Match(ctx context.Context, pass lead.Pass) (matched bool, err e
 	i := slices.IndexFunc(all, func(u undone) bool { return u.exactly() == pass.Work })
 	if i < 0 || leading == nil {
 		return true, nil // It has got on with it.
+	}
+	if all[i].name == aSilentUpload && !leading.hasSilentUpload() {
+		return true, nil // Its bytes have moved again.
 	}
 	c := w.newChecker(leading.behind()) // A successor would have the same backlog, so a task that waits behind it has not stalled.
 	work, err := c.needsOf(view, all[i])

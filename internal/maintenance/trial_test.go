@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/lead"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -118,6 +119,8 @@ type writers struct {
 	mu     sync.Mutex
 	leader *node
 	moves  int
+	// passed, if set, is called between a follower's pass and the leader's match.
+	passed func()
 }
 
 // newWriters starts a writer for each option. The first leads.
@@ -149,8 +152,11 @@ func (w *writers) wantTrial(n *node) bool {
 
 func (w *writers) offer(n *node, pass lead.Pass) {
 	w.mu.Lock()
-	leader := w.leader
+	leader, passed := w.leader, w.passed
 	w.mu.Unlock()
+	if passed != nil {
+		passed()
+	}
 	time.Sleep(100 * time.Millisecond)
 	matched, _ := leader.runner.Match(n.c.ctx, pass)
 	time.Sleep(100 * time.Millisecond)
@@ -163,6 +169,12 @@ func (w *writers) offer(n *node, pass lead.Pass) {
 		w.leader = n.lead()
 		w.moves++
 	}
+}
+
+func (w *writers) afterEachPass(do func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.passed = do
 }
 
 func (w *writers) moved() int {
@@ -549,6 +561,23 @@ func TestAFollowerThatStartsAfterASharedFaultTakesNoLead(t *testing.T) {
 			matched, err := leader.runner.Match(c.ctx, pass)
 			c.equal("the leader's answer", []any{matched, err}, []any{true, nil})
 		}
+	})
+}
+
+// The leader is behind by a fault that all share and no check shows. Another strikes all, just as a follower has passed.
+func TestASharedFaultThatBeginsAfterAPassMovesNothing(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.dueWindow()
+		w, nodes := c.newWriters(faultsOfStoring["fail"], faultsOfStoring["fail"])
+		time.Sleep(10 * time.Second)
+		c.equal("moves for the first fault", w.moved(), 0)
+		w.afterEachPass(func() {
+			for _, n := range nodes {
+				n.set(on("range data", denied))
+			}
+		})
+		time.Sleep(time.Minute)
+		known.Bug(c.t, unless(w.moved() == 0, "the lead has moved to a writer with the same faults"))
 	})
 }
 

@@ -23,6 +23,6 @@ Until a follower stores an object beside the job's key, or leads, a fault of the
 **What was built.** The faults that strike one node go by its route or by length: a proxy's limit, or a link that drops full packets. So a trial now stores the zeros of a long output under the
 node's own scratch prefix, which the check of P3, `take-back` and `status` already leave alone. What is left is a fault of one node, in one folder, after the condition, and we know of no store that has it.
 
-Trials have since [ceased to run jobs](../trials.md). They now store one object of just over 1 MiB, and only after uploads have failed in two attempts.
+Trials have since [ceased to run jobs](../trials.md). They now store one object of just over 1 MiB, and only after uploads have failed in two attempts, or a long one has been silent for 6 s.
 
 **Tests.** `TestALeaderWhoseLongUploadsAloneFailGivesWay`. `TestALeaderWhoseUploadsAloneAreNotStoredGivesWay` is expected to fail, and `TestUploadsThatAreStoredForNoWriterMoveNothing` guards the lead.
