@@ -36,16 +36,31 @@ func newTable(l layout) *table {
 	return t
 }
 
-// distinctNames numbers the repeats of a name, as InfluxQL does those of a function.
+// distinctNames numbers the repeats of a name, as InfluxQL does those of a function, and gives none the name of another column.
+//
+// DuckDB and Spark ignore the case of a name, and would take the first of kW and kw for both. So names that differ only in case
+// are all numbered, but for the very first, which is the time's.
 func distinctNames(names []string) []string {
-	taken, repeats := map[string]bool{}, map[string]int{}
-	for i, name := range names {
-		name = validUTF8(name)
-		for names[i] = name; taken[names[i]]; {
-			repeats[name]++
-			names[i] = name + "_" + strconv.Itoa(repeats[name])
+	spellings, ambiguous := map[string]string{}, map[string]bool{}
+	for i := range names {
+		names[i] = validUTF8(names[i])
+		key := strings.ToLower(names[i])
+		if other, found := spellings[key]; found && other != names[i] {
+			ambiguous[key] = true
 		}
-		taken[names[i]] = true
+		spellings[key] = names[i]
+	}
+	repeats, kept := map[string]int{}, map[string]bool{}
+	for i, name := range names {
+		key := strings.ToLower(name)
+		if i == 0 || !ambiguous[key] && !kept[key] {
+			kept[key] = true
+			continue
+		}
+		for taken := true; taken; _, taken = spellings[strings.ToLower(names[i])] {
+			repeats[key]++
+			names[i] = name + "_" + strconv.Itoa(repeats[key])
+		}
 	}
 	return names
 }

@@ -74,6 +74,23 @@ func TestATableHasItsTagsAsColumnsAndOneKindInEach(t *testing.T) {
 	}
 }
 
+func TestNoColumnOfATableCanBeTakenForAnother(t *testing.T) {
+	t.Parallel()
+	c := startQuickCluster(t)
+	c.write("cased kw=1i,kW=2i,KW_1=3i,Time=4i 1", "tagged,x=a,x_1=b v=1i 1")
+	for statement, want := range map[string]string{
+		"SELECT * FROM cased":                "time,KW_1,Time_1,kW_2,kw_3\n1,3,4,2,1\n",
+		"SELECT kw, kW AS other FROM cased":  "time,kw,other\n1,1,2\n",
+		"SELECT v, x FROM tagged GROUP BY *": "time,x_2,x_1,v,x\n1,\"a\",\"b\",1,\"a\"\n",
+	} {
+		c.givesAs(api.CSV, statement, want)
+		names, _, err := readTable(api.Parquet, c.askAs(api.Parquet, statement).body)
+		if header, _, _ := strings.Cut(want, "\n"); err != nil || strings.Join(names, ",") != header {
+			t.Errorf("%s\nas Parquet it has %v: %v", statement, names, err)
+		}
+	}
+}
+
 func TestASpreadsheetRunsNoTextOfACSV(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
