@@ -68,8 +68,9 @@ func (l *level) checkCalendar(dimensions influxql.Dimensions) error {
 	}
 	for _, d := range dimensions {
 		if step, ok := d.Expr.(*influxql.Call); ok && len(step.Args) > 1 {
-			if _, isDuration := step.Args[1].(*influxql.DurationLiteral); !isDuration {
-				return model.Refuse(model.Invalid, "the offset of a step in months or years must be a duration, such as 6h")
+			// InfluxQL takes whole steps off a longer offset, and the calendar's have no one length.
+			if offset, isDuration := step.Args[1].(*influxql.DurationLiteral); !isDuration || offset.Val.Abs() >= l.step.Every {
+				return model.Refuse(model.Invalid, "the offset of a step in months or years must be a duration that is shorter than the step, such as 6h")
 			}
 		}
 	}

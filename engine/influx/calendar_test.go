@@ -58,6 +58,9 @@ func TestMonthsAndYearsFollowTheCalendarOfTheZone(t *testing.T) {
 	c.answers("SELECT count(v) FROM m WHERE time >= '2024-03-01' AND time < '2024-05-02' GROUP BY time(1mo)", "m [1709251200000 432] [1711929600000 0] [1714521600000 0]")
 	c.refuses("SELECT holt_winters(count(v), 2, 2)"+spring+"time(1mo)", "steps of one length")
 	c.refuses("SELECT count(v)"+spring+"time(1mo, now())", "must be a duration")
+	for _, step := range []string{"time(1mo, 31d)", "time(1mo, -31d)", "time(1y, 366d)"} {
+		c.refuses("SELECT count(v)"+spring+step, "shorter than the step")
+	}
 	for statement, phrase := range map[string]string{
 		"SELECT count(v) FROM m WHERE time > now() - 1y": "only a step", "SELECT count(v) FROM m GROUP BY time(999y)": "up to 100 years",
 		"SELECT count(v) FROM m WHERE note = 'time(1y)' GROUP BY time(1mo)": "in params",
