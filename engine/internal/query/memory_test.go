@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -201,4 +202,35 @@ func TestAQueryNeedsRoomForWhatItsFilesHide(t *testing.T) {
 			}
 		})
 	}
+}
+
+// To try again would never help such a query, so it is not told that the node is busy.
+func TestAQueryWhoseOwnAnswerFillsTheMemoryIsToldToAskForLess(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := newFakeNode()
+		n.WriteSeconds(t, 10)
+		snapshot, err := n.Queries.Snapshot(t.Context(), model.Freshness{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer snapshot.Close()
+		read := func() error {
+			_, err := snapshot.Aggregate(t.Context(), Selector{Table: "wind", Span: model.AllTime(), Fields: []string{"kw"}}, Aggregation{Needs: Sums})
+			return err
+		}
+
+		release := n.LeaveRoom(model.QueryMemory, 0)
+		if err := read(); !errors.Is(err, cores.ErrBusy) {
+			t.Errorf("while others hold the memory: %v", err)
+		}
+		release()
+
+		if err := snapshot.Grow(n.Budget.Part(model.QueryMemory).Limit()); err != nil {
+			t.Fatal(err)
+		}
+		if err := read(); !errors.Is(err, errNoRoom) {
+			t.Errorf("while its own answer holds the memory: %v", err)
+		}
+	})
 }

@@ -218,7 +218,7 @@ func (s *Snapshot) reserveAndAnswer(ctx context.Context, l listed, answer answer
 		return err
 	}
 	defer leave()
-	held, err := s.service.memory.Reserve(waiting, "", memory)
+	held, err := s.reserve(waiting, memory)
 	if err != nil {
 		return err
 	}

@@ -2,9 +2,11 @@ package query
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
+	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
@@ -110,6 +112,20 @@ func (s *Snapshot) Grow(bytes int64) error {
 		return errNoRoom
 	}
 	return nil
+}
+
+// reserve waits for the memory of a read. If the request's own answer is in the way, only a shorter one can help.
+func (s *Snapshot) reserve(waiting context.Context, bytes int64) (model.Reservation, error) {
+	held, err := s.service.memory.Reserve(waiting, "", bytes)
+	if !errors.Is(err, cores.ErrBusy) {
+		return held, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if own := s.kept.held.Bytes(); own > 0 && own+bytes > s.service.memory.Size() {
+		return nil, errNoRoom
+	}
+	return nil, err
 }
 
 // Label returns the label of an answer that is given now. The time spent reading adds to its staleness,
