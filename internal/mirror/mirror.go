@@ -191,6 +191,9 @@ func (m *mirror) until(ctx context.Context, patience time.Duration, done func() 
 	for !done() {
 		began := m.Runtime.Now()
 		err := m.round(ctx)
+		if err != nil && !isLasting(err) && m.purpose == standing {
+			err = m.unlessEnded(ctx, err)
+		}
 		now := m.Runtime.Now()
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -239,6 +242,15 @@ func (m *mirror) round(ctx context.Context) error {
 		m.noteHeld()
 	}
 	return err
+}
+
+// unlessEnded returns the failure of a round, unless the standby is no longer the mirror's to write. A mirror that cannot read
+// the cluster's bucket writes nothing to the standby, so it would never run into a promotion.
+func (m *mirror) unlessEnded(ctx context.Context, failure error) error {
+	if err := m.readClaim(ctx); isLasting(err) {
+		return err
+	}
+	return failure
 }
 
 func (m *mirror) advance(ctx context.Context) error {

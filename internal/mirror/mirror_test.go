@@ -10,8 +10,10 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/mirror"
+	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
@@ -228,6 +230,39 @@ func TestAFirstCopyGoesOnFromAnyWrite(t *testing.T) {
 			s.promotes(files...)
 		})
 	}
+}
+
+// severable is a bucket that can be lost with its region.
+type severable struct {
+	bucket.Store
+	isLost atomic.Bool
+}
+
+func (b *severable) Get(ctx context.Context, key string) ([]byte, string, error) {
+	if b.isLost.Load() {
+		return nil, "", errors.New("connection refused")
+	}
+	return b.Store.Get(ctx, key)
+}
+
+func TestAMirrorThatHasLostTheClustersBucketEndsAtThePromotion(t *testing.T) {
+	atSite(t, func(s *site) {
+		primary := &severable{Store: s.from}
+		cfg := between(primary, s.to)
+		s.addStandby(cfg.Standby.Place)
+		ctx, cancel := context.WithTimeout(s.t.Context(), time.Minute)
+		defer cancel()
+		ended := make(chan error, 1)
+		go func() { ended <- mirror.Run(ctx, cfg) }()
+		time.Sleep(time.Second)
+		primary.isLost.Store(true)
+		time.Sleep(10 * time.Second)
+
+		must(must(mirror.Prepare(ctx, cfg)).Apply(ctx, true, recovery.Options{}))
+		if err := <-ended; !errors.Is(err, mirror.ErrPromoted) {
+			s.t.Errorf("the mirror ends with %v", err)
+		}
+	})
 }
 
 func TestMendPutsBackWhatTheStandbyHas(t *testing.T) {

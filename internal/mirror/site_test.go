@@ -11,6 +11,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/mirror"
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
 	"github.com/tidewell-grid/keelson/internal/storage/archive/archivetest"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -78,6 +79,13 @@ func (s *site) save(object []byte, inputs ...model.File) model.File {
 	s.Commit([]model.File{file}, inputs)
 	s.archive()
 	return file
+}
+
+func (s *site) addStandby(place bucket.Place) {
+	standby := &logpb.Standby{Name: "north", Location: place.Location.String()}
+	order := &logpb.Order{Action: &logpb.Order_AddStandby{AddStandby: standby}}
+	s.check(s.Apply(must(state.EncodeJobs(s.ID(), &logpb.JobsCommand{Change: &logpb.JobsCommand_Order{Order: order}}))).Err())
+	s.archive()
 }
 
 func (s *site) lose(store bucket.Store, keys ...string) { s.check(store.Delete(s.t.Context(), keys)) }
