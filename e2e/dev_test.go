@@ -215,6 +215,9 @@ func (d *dev) checkTotals(t *testing.T) {
 			t.Errorf("%s is whole only until %v", table, answer.WholeUntil.AsTime())
 		}
 	}
+	if deletes := d.keelson(t, "job", "deletes").out; strings.Contains(deletes, "undo window") {
+		t.Errorf("the erased turbine is only hidden:\n%s", deletes)
+	}
 }
 
 func TestDevRunsASampleAndResumes(t *testing.T) {

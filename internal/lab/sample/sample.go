@@ -117,7 +117,7 @@ func erase(ctx context.Context, orders api.MaintenanceServiceClient, raw, turbin
 	always := model.AllTime()
 	_, err := orders.Delete(ctx, connect.NewRequest(&api.DeleteRequest{
 		Id: model.NewID().String(), Table: raw, Tags: map[string]string{turbines.TurbineTag: turbine},
-		MinTime: api.TimeOf(always.Min), MaxTime: api.TimeOf(always.Max),
+		MinTime: api.TimeOf(always.Min), MaxTime: api.TimeOf(always.Max), Erase: true,
 	}))
 	return err
 }
