@@ -164,7 +164,7 @@ func TestALostObjectHoldsTheStandbyUpAndIsMendedFromIt(t *testing.T) {
 	c.write("wind", newYear)
 	c.awaitStandby()
 	c.check(c.objects().Delete(c.ctx(), []string{c.files("wind")[0].Key}))
-	c.try("audit").expect(t, 3, "Files with no object: 1")
+	c.try("audit").expect(t, 3, "Files with no object: 1", "audit --mend")
 	c.try("audit", "--mend").expect(t, 0, "Put back 1 object from the standby north", "Files with no object: 0")
 	c.expectTotal(3, 6)
 

@@ -185,5 +185,5 @@ func printDrops(out io.Writer, b *api.AuditBucketResponse) {
 	for _, f := range b.WrongSize {
 		commands = append(commands, hint.Command("drop-file", f.Table, f.Key, "--damaged"))
 	}
-	printCommands(out, "Put each lost object back if you can. Otherwise give up its rows:", commands[:min(len(commands), shownFindings)])
+	printCommands(out, "Put each lost object back if you can, as `keelson audit --mend` does from a standby. Otherwise give up its rows:", commands[:min(len(commands), shownFindings)])
 }
