@@ -59,7 +59,7 @@ func (c *mirrorCommand) Run(ctx context.Context, console *Console) error {
 func copyOnce(ctx context.Context, console *Console, cfg mirror.Config) error {
 	copied, err := mirror.Once(ctx, cfg)
 	if err != nil {
-		return fmt.Errorf("the copy did not finish, and goes on from there if you run it again: %w", err)
+		return fmt.Errorf("the copy did not finish, and is safe to run again: %w", err)
 	}
 	fmt.Fprintf(console.Out, "%v holds cluster %s up to index %d, at %s, with %s.\n",
 		cfg.Standby.Place.Location, copied.ID, copied.Index, copied.Time.Format(time.RFC3339), count(copied.Files, "file"))
