@@ -25,9 +25,10 @@ These were tried once each, and lost nothing:
 - The commands that `keelson dev --standby` prints.
 - Mistyped prefixes and endpoints, swapped buckets, a copy inside the standby, and a promotion of the wrong bucket or a second time.
 - An old bucket that hangs or has been emptied, two standbys, a restore of the cluster, and a move back to the first region.
+- Two stores with different keys, and `audit --mend` across them.
 - A copy of a cluster of the last release, and a move with an adopted file of 10 MB.
 
-Two stores with different keys, and the shipped policies, were not tried.
+The shipped policies, the unit and the manifest were not tried.
 
 ## What was found and mended
 
@@ -41,4 +42,5 @@ Two stores with different keys, and the shipped policies, were not tried.
 ## What stays
 
 - After `--lose-the-rest`, an earlier drop cannot be undone, even of a table with no rollup. That is the rule of a restore that goes back, and the runbook now says so. `keelson history` still shows the end of its window.
+- Writers that start before the mirror has written anything, or on a mistyped prefix, begin an empty cluster and are ready. The mirror and the promotion then refuse that place. The runbook said that early nodes wait, and now says from when they do.
 - The old nodes of a move say that a restore has ended their cluster, and that they wait to join it. They never will.
