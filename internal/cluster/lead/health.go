@@ -29,6 +29,8 @@ const (
 	// recentCalls, and for any other.
 	luckyCalls, luckyFirstCalls = 12, 4
 	recentCalls                 = 24
+	// stumbleCost is added to that time for each of those calls in which a request failed.
+	stumbleCost = timers.Retry / 2
 	// A writer whose requests have failed in more of those calls than this may get through by luck for any time.
 	fewStumbles = 2
 )
@@ -161,7 +163,7 @@ func (m *Meter) luck() time.Duration {
 	case troubled == 0:
 		return luckyFirstCalls * call
 	case troubled <= fewStumbles:
-		return luckyCalls * max(call, timers.Retry)
+		return luckyCalls*max(call, timers.Retry) + time.Duration(troubled)*stumbleCost
 	}
 	return math.MaxInt32 * time.Second
 }
