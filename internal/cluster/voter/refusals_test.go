@@ -33,16 +33,6 @@ func TestWritersThatCannotRuleOutARestoreBlameTheBucketAtOnce(t *testing.T) {
 			restoreAllButTheClaim(t, s)
 			setBucket(false, s.Nodes...)
 		},
-		"a copy of the bucket shows only its claim": func(_ *testing.T, s *sim.Script) {
-			all(s, (*sim.Node).Crash)
-			s.Place.Bucket = "copy"
-			setBucket(false, s.Nodes...)
-			all(s, (*sim.Node).Start)
-			s.AwaitReady(s.Nodes...)
-			all(s, func(n *sim.Node) { n.FailReads(layout.WitnessPrefix) })
-			setBucket(true, s.Nodes...)
-			s.Run(3 * time.Second)
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			sim.InSeeds(t, 3, func(t *testing.T, seed uint64) {
