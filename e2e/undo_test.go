@@ -180,6 +180,21 @@ func TestEraseMakesAnOrderFinal(t *testing.T) {
 	}
 }
 
+// That is what an operator does who has shortened a retention to make room, and finds that the bucket stays full.
+func TestEraseMakesARetentionFinalThatStandsAlready(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1, Flags: withUndoWindow})
+	c.addOldLog()
+	shorten := []string{"policy", "retention", "logs", "1h"}
+	index := c.mistake(shorten...)
+	c.keelson(append(shorten, "--yes")...)
+	c.try("undo", index, "--dry-run").expect(t, 0, "would undo")
+	c.keelson(append(shorten, "--yes", "--erase")...)
+	c.try("undo", index, "--dry-run").expect(t, 1, "too late")
+	c.try("history").expect(t, 0, "make "+index+" final")
+	c.awaitFileCount("logs", 0)
+}
+
 func TestAnOrderIsFinalOnceItsWindowHasPassed(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Writers: 1, Flags: []string{"--undo-window", "1s"}})

@@ -6,7 +6,7 @@ func (m *Monitor) quotaProblems() (p problems) {
 		return nil
 	}
 	if err := m.traffic.Full(); err != nil {
-		p.add(bucketQuota, "No point is written, since %s. Shorten a retention, or raise the quota and --bucket-quota.", err.Error())
+		p.add(bucketQuota, "No point is written, since %s. Shorten a retention with --erase, or raise the quota and --bucket-quota.", err.Error())
 	}
 	return p
 }

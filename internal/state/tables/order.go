@@ -100,11 +100,15 @@ type plan struct {
 }
 
 func (s *State) obey(order *logpb.Order, env jobs.Env) error {
-	order.Revocable = order.Revocable && env.UndoWindow > 0
 	plan, err := s.plan(order, env.Catalog, env.Clock)
-	if err != nil || plan.apply == nil {
+	if err != nil {
 		return err
 	}
+	if plan.apply == nil {
+		s.finalizeStanding(order, env)
+		return nil
+	}
+	order.Revocable = order.Revocable && env.UndoWindow > 0
 	if order.Revocable && len(s.revocables) >= MaxRevocables && !s.unlimited {
 		return model.Refuse(model.Overloaded, "%d orders can still be undone, which is the limit: make this one final with --erase", MaxRevocables)
 	}

@@ -247,6 +247,21 @@ func (s *State) finalizeEarly(order *logpb.Order, env jobs.Env) error {
 	return nil
 }
 
+// finalizeStanding takes an order that would change nothing. If that asks for the standing retention to be final, it
+// ends the undo windows that a change would have ended, and the history shows who did so.
+func (s *State) finalizeStanding(order *logpb.Order, env jobs.Env) {
+	if order.Revocable || order.GetSet().GetKind() != jobs.Retention {
+		return
+	}
+	earlier := s.earlierRetentions(order.Table, env.At.Index)
+	if len(earlier) == 0 {
+		return
+	}
+	s.finalize(earlier, env)
+	order.Action = &logpb.Order_Finalize{Finalize: earlier[len(earlier)-1].Index}
+	s.jobs.RecordOrder(order, env)
+}
+
 // Finalize ends the undo window of those among some orders that have one.
 func (s *State) Finalize(indexes []uint64, env jobs.Env) {
 	var records []*logpb.Revocable
