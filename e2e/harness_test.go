@@ -168,7 +168,11 @@ func (c cluster) send(ctx context.Context, method, url, contentType string, body
 
 // postLines sends line protocol once, and fails unless it was saved.
 func (c cluster) postLines(ctx context.Context, writer *local.Node, lines string) error {
-	status, answer, err := c.post(ctx, writer.URL()+"/api/v2/write", "text/plain", strings.NewReader(lines))
+	return c.postLinesTo(ctx, writer, "/api/v2/write", lines)
+}
+
+func (c cluster) postLinesTo(ctx context.Context, writer *local.Node, path, lines string) error {
+	status, answer, err := c.post(ctx, writer.URL()+path, "text/plain", strings.NewReader(lines))
 	if err == nil && status != http.StatusNoContent {
 		err = fmt.Errorf("%s answered %d: %s", writer.Name, status, answer)
 	}

@@ -88,11 +88,11 @@ func TestAMoveUnderLoadLosesNoConfirmedPoint(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	for i := range senders {
-		writer := c.Nodes(model.Writer)[i%3]
+		writer, path := c.Nodes(model.Writer)[i%3], fmt.Sprint("/api/v2/write?no_sync=", i%2 == 1)
 		go func() {
 			for ctx.Err() == nil {
 				n := confirmed[i].Load()
-				if c.postLines(ctx, writer, fmt.Sprintf("wind,turbine=t%d power=1 %d", i, newYear[0].at.UnixNano()+n*1000)) == nil {
+				if c.postLinesTo(ctx, writer, path, fmt.Sprintf("wind,turbine=t%d power=1 %d", i, newYear[0].at.UnixNano()+n*1000)) == nil {
 					confirmed[i].Add(1)
 				} else {
 					time.Sleep(50 * time.Millisecond)

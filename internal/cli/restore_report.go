@@ -34,7 +34,7 @@ func printPlan(out io.Writer, r recovery.Report, dryRun bool) {
 		fmt.Fprintf(out, "That is the end of its archive, but THE BUCKET LACKS THE OBJECTS OF %s.\n", strings.ToUpper(count(len(r.Lost)+len(r.Missing), "file")))
 	case r.Lossless && !r.EveryPoint:
 		fmt.Fprintf(out, "That is the end of its archive, which does not account for %s in the bucket. A write that is refused, cut off or uploaded anew can leave such an object, and then nothing is lost.\n", count(len(r.Unaccounted), "recent object"))
-		fmt.Fprintf(out, "A confirmed write leaves one too, if the bucket has lost the newest objects under %s. If it may have, put those back first.\n", layout.LogPrefix)
+		fmt.Fprintf(out, "A confirmed write leaves one too, if it had no_sync=true or the bucket has lost the newest objects under %s. If the bucket may have, put those back first.\n", layout.LogPrefix)
 	case r.EveryPoint && r.EveryCommit:
 		fmt.Fprintln(out, "That is the end of its archive and of its writers' logs, so it has every point, delete and policy that was confirmed, and every commit.")
 	case r.EveryPoint:

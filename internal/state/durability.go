@@ -21,7 +21,7 @@ func (v *View) Durability(command []byte, asked model.Durability, owns func(mode
 		waits = proto.Unmarshal(command, &cmd) == nil && (cmd.GetJobs().GetOrder() != nil || cmd.GetJobs().GetEnd().GetResult() != nil)
 	} else {
 		var change model.Change
-		if asked == model.DefaultDurability {
+		if asked == model.DefaultDurability || v.hasStandby() {
 			change, _, _ = new(decoder).change(encoded)
 		}
 		change.Durability = asked
@@ -35,11 +35,18 @@ func (v *View) Durability(command []byte, asked model.Durability, owns func(mode
 
 // Waits reports whether the Durability of a change comes to model.Archived.
 func (v *View) Waits(change model.Change, owns func(model.File) bool) bool {
-	if v.settings.ArchiveCommits || change.Durability != model.DefaultDurability {
-		return v.settings.ArchiveCommits || change.Durability == model.Archived
+	if v.settings.ArchiveCommits || change.AsOf != 0 && v.hasStandby() {
+		return true
+	}
+	if change.Durability != model.DefaultDurability {
+		return change.Durability == model.Archived
 	}
 	return change.AsOf != 0 || owns != nil && (slices.ContainsFunc(change.Add, owns) || len(change.Remove) > 0 && v.removes(change, owns))
 }
+
+// hasStandby reports whether a promotion may end the cluster while it runs. Only the archive shows that at once, so a write
+// of points that did not wait for it could be confirmed behind the fence, and lost though no disk has failed.
+func (v *View) hasStandby() bool { return len(v.jobs.Standbys()) > 0 }
 
 // removes reports whether a change removes a file of some kind. Its frame is large enough to make a request's stack
 // grow, so most commits must not call it.
