@@ -166,7 +166,7 @@ Pages of one slot would have cured the cost itself, but they put a branch into t
 With both changes that rollup landed, and the leader peaked at 2,328 MiB. One of 4,000 names of 60 KB peaked at 2,295 MiB. Each is one run on three busy cores, and the two changes were not measured apart.
 
 **The program outgrew its tenth.** A writer with a limit of 512 MiB once peaked at 526 on a crowded machine, and peaked at 496 and 500 on three cores. Go's runtime had 460 MiB, and the program's code had grown to 59, so nothing was left for a late collection.
-At least 80 MiB now stay outside the runtime. That costs a node of 512 MiB 7% of its room, and one of 256 MiB 28%.
+At least 80 MiB now stay outside the runtime. That costs a node of 512 MiB 7% of its room, and one of 256 MiB 28%. A long job [still passed the limit](bugs/late-collection-under-a-long-job.md), until it met the brake at each turn.
 
 Three other tests of memory failed in that same run, and the crowded machine was blamed. Their writers died at a cap on mapped memory. That build mapped 16 GiB to ask for huge pages, which the next one no longer did.
 

@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"math"
 	"testing"
 
 	"github.com/tidewell-grid/keelson/model"
@@ -18,6 +19,11 @@ func TestWorkWaitsForACollectionThatIsLate(t *testing.T) {
 			held := p.Empty()
 			held.Grow(task)
 			return held
+		},
+		"computed": func(p *Part) model.Reservation {
+			release, _ := p.budget.Cores(model.RewriteWork).Acquire(t.Context()) // The cores are idle.
+			release()
+			return p.Empty()
 		},
 	} {
 		b := New(Config{Heap: 360 << 20})
@@ -60,5 +66,46 @@ func TestWorkWaitsForALateCollectionFarBelowTheLimit(t *testing.T) {
 		if !late && waits > 0 {
 			t.Errorf("work waited for %d collections, though none was late", waits)
 		}
+	}
+}
+
+// The runtime's own collections take all for alive, or keep the pages that they free.
+func TestWorkStaysWithinTheLimitWhateverTheRuntimeTakesForAlive(t *testing.T) {
+	const limit, live, task = 176 << 20, 100 << 20, 24 << 20
+	for _, freed := range []bool{false, true} {
+		b := New(Config{Heap: 146 << 20})
+		var objects, free, allocated int64 = live, 0, 0
+		b.brake.heap = func() (_, _, _ int64) { return limit, objects, objects }
+		b.brake.pace = func() pace { return pace{allocated: allocated, goal: math.MaxInt32} }
+		b.brake.kept = func() (_, _ int64) { return objects + free, free }
+		b.brake.giveBack = func() { objects, free = live, 0 }
+		for range 50 {
+			b.brake.pass(task)
+			if objects+free > limit {
+				t.Fatalf("work goes on with %d MiB", (objects+free)>>20)
+			}
+			if allocated += task; freed {
+				free += task
+			} else if objects += task; objects > limit {
+				t.Fatalf("the heap has %d MiB", objects>>20)
+			}
+		}
+	}
+}
+
+func TestAHeapThatIsAliveUpToItsLimitIsNotCollectedAtEachTurn(t *testing.T) {
+	const limit, task = 200 << 20, 4 << 20
+	b := New(Config{})
+	var allocated, waits int64
+	b.brake.heap = func() (_, _, _ int64) { return limit, limit, limit }
+	b.brake.pace = func() pace { return pace{allocated: allocated, goal: math.MaxInt32} }
+	b.brake.kept = func() (_, _ int64) { return limit, 0 }
+	b.brake.giveBack = func() { waits++ }
+	for range 100 {
+		b.brake.pass(task)
+		allocated += task
+	}
+	if waits > allocated/(limit/100*garbagePercent) {
+		t.Errorf("work waited for %d collections", waits)
 	}
 }

@@ -93,7 +93,8 @@ func New(cfg Config) *Budget {
 		cfg.Heap, cfg.Shared = modestWriterFraction*modestRoom, true
 	}
 	cfg.Role = cmp.Or(cfg.Role, model.Writer)
-	b := &Budget{cores: newScheduler(cfg), brake: newBrake(), heap: cfg.Heap, mostRoom: cfg.mostRoom(), shared: cfg.Shared, parts: map[model.Part]*Part{}, consensusWait: newConsensusWait()}
+	brake := newBrake()
+	b := &Budget{cores: newScheduler(cfg, brake), brake: brake, heap: cfg.Heap, mostRoom: cfg.mostRoom(), shared: cfg.Shared, parts: map[model.Part]*Part{}, consensusWait: newConsensusWait()}
 	b.shortages = shortages{seconds: map[string]uint16{}, refused: map[model.Part]int64{}}
 	for name, row := range shares {
 		b.parts[name] = &Part{budget: b, kind: row.kind, share: row.of(cfg.Role), forJobs: slices.Contains(jobParts, name), tables: map[string]int64{}}

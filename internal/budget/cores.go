@@ -15,6 +15,7 @@ import (
 type scheduler struct {
 	size   int
 	queues []*queue
+	brake  *brake
 
 	mu   sync.Mutex
 	busy int
@@ -92,8 +93,8 @@ func (q *queue) takeFirst() task {
 // entryFee is charged as a task begins, so that a kind cannot take every free core before any of its time is known.
 const entryFee = 100 * time.Microsecond
 
-func newScheduler(cfg Config) *scheduler {
-	s := &scheduler{size: max(cfg.Cores, 2)}
+func newScheduler(cfg Config, brake *brake) *scheduler {
+	s := &scheduler{size: max(cfg.Cores, 2), brake: brake}
 	if cfg.Quota > 0 {
 		s.quota = newQuota(cfg.Quota, cfg.CPUTime)
 	}
@@ -141,6 +142,7 @@ func (q *queue) Acquire(ctx context.Context) (release func(), err error) {
 	} else if folds {
 		q = q.queueOf(standby)
 	}
+	q.brake.pass(turnBytes)
 	granted := make(chan struct{})
 	of, _ := ctx.Value(askingKey{}).(*asking)
 	q.mu.Lock()

@@ -10,7 +10,7 @@ import (
 )
 
 // spillBytes of an output are handed to its sink without waiting for the rest.
-const spillBytes = 8 << 20
+const spillBytes = 4 << 20
 
 // output is a file on its way to a sink. The sink may wait for the bucket, so it is called off the core.
 type output struct {
@@ -32,6 +32,11 @@ func (o *output) write(ctx context.Context, rows *points.Vectors) error {
 }
 
 func (o *output) writeGroup(ctx context.Context, rows *points.Vectors) error {
+	// Encoding takes several times the group's size, and a late collection can hold work back only between turns.
+	o.turn.End()
+	if err := o.turn.Begin(ctx); err != nil {
+		return err
+	}
 	if err := o.file.Write(rows); err != nil {
 		return err
 	}

@@ -25,7 +25,8 @@ type outputsInTurn struct {
 
 // fullOutputBytes returns the size at which one of a task's outputs in turn is ended.
 func fullOutputBytes(task model.RollupTask) int64 {
-	return min(max(task.Budget.Memory/4, spillBytes), mergeBytes)
+	const leastFullBytes = 8 << 20
+	return min(max(task.Budget.Memory/4, leastFullBytes), mergeBytes)
 }
 
 // outputMemory returns what a task reserves for outputs in turn.

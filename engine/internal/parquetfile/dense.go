@@ -95,7 +95,8 @@ var (
 func compressZstd(out, data []byte) []byte {
 	e := zstdEncoders.Get().(*zstd.Encoder)
 	defer zstdEncoders.Put(e)
-	return e.EncodeAll(data, out[:0])
+	// To grow by blocks, a long page would leave five times its size as garbage.
+	return e.EncodeAll(data, slices.Grow(out[:0], e.MaxEncodedSize(len(data))))
 }
 
 // decompressZstd panics unless the data fills the buffer exactly. It may write up to the buffer's capacity.
