@@ -82,13 +82,15 @@ func TestAFirstShortPauseCostsNoTerm(t *testing.T) {
 	known.Bug(t, wrong)
 }
 
-// How long it takes depends on where the syncs stand at the fault, so it is played until a seed is late.
+// How long it takes depends on where the syncs stand at the fault, so only some seeds are late. Each has a ceiling.
 func TestAFailoverAmongDisksThatTakeSecondsKeepsThePromise(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
 	var late error
-	for seed := uint64(0); seed < 8 && late == nil; seed++ {
-		if took := gapAmongDisksOfSeconds(sim.Start(t, sim.Config{Writers: 5, Seed: seed})); took > promised {
+	for seed := range uint64(8) {
+		took := gapAmongDisksOfSeconds(sim.Start(t, sim.Config{Writers: 5, Seed: seed}))
+		atMost(t, "time with no change saved, against five round trips and eight syncs", took, 5*1200*ms+8*2500*ms)
+		if took > promised {
 			late = fmt.Errorf("no change was saved for %v", took)
 		}
 	}

@@ -78,7 +78,8 @@ type pendingDelete struct {
 	Revocable bool
 }
 
-func (d pendingDelete) isFinal() bool { return !d.Revocable }
+// isDue takes the cluster's word that a delete can be undone only where the history has given it a window.
+func (p *player) isDue(d pendingDelete) bool { return !d.Revocable || !p.hasWindow() }
 
 func (n *node) files(table string) ([]file, error) {
 	var listing struct{ Files []file }

@@ -59,7 +59,7 @@ func (p *player) barrage(w words) error {
 	}
 	files, err := p.node.files(w[0])
 	for _, f := range files {
-		if !isForeign(f) && slices.ContainsFunc(f.PendingDeletes, func(d pendingDelete) bool { return d.Index <= before && d.isFinal() }) {
+		if !isForeign(f) && slices.ContainsFunc(f.PendingDeletes, func(d pendingDelete) bool { return d.Index <= before && p.isDue(d) }) {
 			return fmt.Errorf("%s never finishes a delete while others keep coming", w[0])
 		}
 	}

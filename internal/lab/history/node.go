@@ -118,8 +118,7 @@ func (*node) ToWriter() http.Handler { return nil } // It is one.
 func (*node) Demand(*http.Request, model.Right, string) error { return nil } // It has no credentials.
 
 func (n *node) BeginWrite(r *http.Request) *txn.Write {
-	// It is never paused, and its clients wait for their answers unless they hang up.
-	return txn.Begin(n, txn.Client{Context: r.Context(), Arrived: n.Now(), Deadline: n.Now().Add(txn.Timeout)})
+	return txn.Begin(n, txn.Client{Context: r.Context(), Arrived: n.Now()}) // It is never paused.
 }
 
 func (n *node) Handle(pattern string, right model.Right, handler http.Handler) {

@@ -147,7 +147,7 @@ func (p *player) undone(by meaning.Time) error {
 			return err
 		}
 		if slices.ContainsFunc(files, func(f file) bool {
-			return slices.ContainsFunc(f.PendingDeletes, pendingDelete.isFinal) && !isForeign(f)
+			return slices.ContainsFunc(f.PendingDeletes, p.isDue) && !isForeign(f)
 		}) {
 			return fmt.Errorf("%s never finishes a delete", table)
 		}

@@ -103,7 +103,10 @@ func (p *player) playErasing(w words) error {
 func (p *player) finalize(words) error {
 	for _, order := range p.cluster.replica.View().Jobs().Revocables() {
 		if p.regrets == nil || !slices.Contains(p.regrets.indexes, order.Index) {
-			_ = p.order("Erase", fields{"index": order.Index}) // A later retention may have made it final.
+			err := p.order("Erase", fields{"index": order.Index}) // It is refused if a later retention has made it final.
+			if p.cluster.replica.View().Jobs().Revocable(order.Index) != nil {
+				return fmt.Errorf("the order %d can still be undone after its erasure got: %s", order.Index, fmt.Sprint(err))
+			}
 		}
 	}
 	return nil

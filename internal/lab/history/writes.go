@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/lab/history/meaning"
 	"github.com/tidewell-grid/keelson/model"
+	"github.com/tidewell-grid/keelson/txn"
 )
 
 // sites gives each turbine's site, so that a delete can pick one series or several.
@@ -25,9 +27,10 @@ type batch struct {
 	points []meaning.Point
 	lines  []byte
 
-	status int
-	reply  []byte
-	err    error
+	status   int
+	reply    []byte
+	err      error
+	repeated bool
 }
 
 func (p *player) newBatch(table string, points ...string) *batch {
@@ -42,8 +45,14 @@ func (p *player) newBatch(table string, points ...string) *batch {
 	return b
 }
 
+// send states no deadline. It repeats a write that is refused for the default one, but only if that has really passed.
 func (b *batch) send(ctx context.Context, n *node) {
+	began := time.Now()
 	b.status, b.reply, b.err = n.post(ctx, "/api/v2/write", "text/plain", b.lines)
+	b.repeated = time.Since(began) >= txn.Patience && bytes.Contains(b.reply, []byte(txn.ErrNoPlace.Error()))
+	if b.repeated {
+		b.status, b.reply, b.err = n.post(ctx, "/api/v2/write", "text/plain", b.lines)
+	}
 }
 
 type refusedLine struct {
@@ -78,6 +87,7 @@ func (p *player) account(b *batch) error {
 	if err != nil {
 		return err
 	}
+	p.reach("a write misses its deadline", b.repeated)
 	for _, point := range b.points {
 		switch {
 		case slices.Contains(saved, point):

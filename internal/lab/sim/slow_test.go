@@ -122,6 +122,9 @@ func TestAChangeIsPassedOnAgainWhenItsConnectionIsReplaced(t *testing.T) {
 // also tries the ledger five times, through itself and one peer.
 const requestsPerWriter, requestsForLedger = 7, 10
 
+// burstFactor bounds any 30 s, in which the refusals may fall badly by chance.
+const burstFactor = 1.2
+
 func TestThrottlingKeepsTheRequestsWithinTheirBudget(t *testing.T) {
 	need.Long(t)
 	for down, budget := range map[int]float64{0: 5 * requestsPerWriter, 2: 3*requestsPerWriter + requestsForLedger} {
@@ -129,17 +132,20 @@ func TestThrottlingKeepsTheRequestsWithinTheirBudget(t *testing.T) {
 		leader, followers := s.Writers()
 		onEach(followers[:down], (*Node).Crash)
 		for _, share := range []float64{0.3, 0.7, 1} {
-			seconds := 30
+			spells := 1
 			if down > 0 && share < 1 { // The budget is for the mean rate, and here 30 s vary by more than its margin.
-				seconds = 180
+				spells = 6
 			}
-			all, forCheckpoints := s.requestsWhileThrottled(leader, share, seconds)
-			spare := 0.0
-			if share == 0.7 { // A checkpoint that keeps failing, and its trials, come on top.
-				spare = min(forCheckpoints, budget/3)
+			var mean, most float64
+			for range spells {
+				all, forCheckpoints := s.requestsWhileThrottled(leader, share, 30)
+				if share == 0.7 { // A checkpoint that keeps failing, and its trials, come on top.
+					all -= min(forCheckpoints, budget/3)
+				}
+				mean, most = mean+all/float64(spells), max(most, all)
 			}
-			if all > budget+spare {
-				t.Errorf("with %d writers down and %v throttled, there were %.1f requests a second, %.1f of them for checkpoints", down, share, all, forCheckpoints)
+			if mean > budget || most > burstFactor*budget {
+				t.Errorf("with %d writers down and %v throttled, there were %.1f requests a second, and %.1f in the worst 30 s", down, share, mean, most)
 			}
 		}
 	}
