@@ -64,7 +64,7 @@ func (c *warmingCluster) start(name string, role model.Role, warmer heldWarmer) 
 
 // startUntilOneHasHints allows for a crowded machine, where a reader may start cold because the answer took over a second.
 func (c *warmingCluster) startUntilOneHasHints(warmer heldWarmer) (_ *keelson.Node, hints string) {
-	for i := range 5 {
+	for i := range 20 {
 		reader, ready := c.start(fmt.Sprint("reader-", i), model.Reader, warmer), make(chan error, 1)
 		go func() { ready <- reader.AwaitReady(c.t.Context()) }()
 		select {

@@ -33,8 +33,8 @@ func (c cluster) awaitStandby() {
 	c.check(err)
 	c.eventually("the standby has caught up", func(ctx context.Context) error {
 		status, err := c.leader().Status(ctx)
-		if err == nil && status.Standbys[0].Index < before.AppliedIndex {
-			return fmt.Errorf("it is at %v, and not at %d", status.Standbys[0], before.AppliedIndex)
+		if err == nil && (len(status.Standbys) == 0 || status.Standbys[0].Index < before.AppliedIndex) {
+			return fmt.Errorf("it is at %v, and not at %d", status.Standbys, before.AppliedIndex)
 		}
 		return err
 	})
@@ -117,10 +117,11 @@ func TestAMoveUnderLoadLosesNoConfirmedPoint(t *testing.T) {
 
 	north.check(north.WaitReady(north.ctx()))
 	for i := range senders {
-		last := newYear[0].at.UnixNano() + confirmed[i].Load()*1000
+		n := confirmed[i].Load()
+		last := newYear[0].at.UnixNano() + n*1000
 		query := fmt.Sprintf("SELECT count(power) FROM wind WHERE turbine = 't%d' AND time < %d", i, last)
-		if n := confirmed[i].Load(); n > 0 {
-			north.try("query", "--json", query).expect(t, 0, fmt.Sprintf(",%d]", n))
+		if n > 0 { // Nothing writes there, so no wait can bring a lost point back.
+			north.eventually("the points are there", func(context.Context) error { return north.try("query", "--json", query).is(0, fmt.Sprintf(",%d]", n)) })
 		}
 	}
 	north.try("audit").expect(t, 0, "Files with no object: 0")

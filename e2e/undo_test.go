@@ -152,10 +152,12 @@ func TestAnUndoThroughAReaderOutlastsTheBucketAndItsLeader(t *testing.T) {
 	defer operator.Wait()
 	defer leader.Thaw()
 	defer c.Bucket.Thaw()
-	operator.Go(func() { c.try("undo", index, "--yes", "--url", c.Nodes(model.Reader)[0].URL()) })
+	undo := []string{"undo", index, "--yes", "--id", model.NewID().String(), "--url", c.Nodes(model.Reader)[0].URL()}
+	operator.Go(func() { c.try(undo...) })
 	c.awaitShownLogs(1)
 	leader.Freeze()
 	c.Bucket.Thaw()
+	c.eventually("another leader confirms the undo", func(context.Context) error { return c.try(undo...).is(0) })
 	c.awaitShownLogs(1)
 }
 

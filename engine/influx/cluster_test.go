@@ -186,12 +186,23 @@ type cluster struct {
 	stops []func()
 	// partPoints, if set, makes the nodes that start from now on answer in parts of so few points.
 	partPoints int
+	// undoes is set if it has an undo window. Its changes of policy still ask to be final at once.
+	undoes bool
 }
 
 // startCluster makes its test a long one, since a cluster takes seconds to start and stop.
 func startCluster(t testing.TB) cluster {
 	need.Long(t)
 	return startQuickCluster(t)
+}
+
+// startClusterThatUndoes is startCluster with the default undo window.
+func startClusterThatUndoes(t testing.TB) cluster {
+	need.Long(t)
+	c := newCluster(t, t.TempDir)
+	c.undoes = true
+	c.start(t, keelson.Config{Role: model.Reader})
+	return c
 }
 
 // startQuickCluster is for the few tests that a quick run keeps.
@@ -218,21 +229,29 @@ func startClusterInMemory(t testing.TB) cluster {
 
 func startClusterIn(t testing.TB, newDir func() string, reader keelson.Config) cluster {
 	t.Helper()
+	c := newCluster(t, newDir)
+	c.start(t, reader)
+	return c
+}
+
+func newCluster(t testing.TB, newDir func() string) cluster {
+	t.Helper()
 	s3, err := s3server.Open(s3server.Config{
 		Dir: newDir(), Buckets: []string{testStore.Name},
 		Credentials: bucket.Credentials{AccessKeyID: testStore.AccessKey, SecretAccessKey: testStore.SecretKey},
 	})
 	check(t, err)
 	t.Cleanup(func() { s3.Close() })
-	c := cluster{gets: new(atomic.Int64), onGet: new(atomic.Pointer[func(*http.Request)]), s3: s3, newDir: newDir}
-	c.start(t, reader)
-	return c
+	return cluster{gets: new(atomic.Int64), onGet: new(atomic.Pointer[func(*http.Request)]), s3: s3, newDir: newDir}
 }
 
 func (c *cluster) start(t testing.TB, reader keelson.Config) {
 	t.Helper()
-	s3 := c.s3
-	c.writer = c.startNode(t, keelson.Config{Role: model.Writer, ExpectWriters: 1, UndoWindow: keelson.NoUndoWindow}, s3)
+	s3, writer := c.s3, keelson.Config{Role: model.Writer, ExpectWriters: 1}
+	if !c.undoes {
+		writer.UndoWindow = keelson.NoUndoWindow
+	}
+	c.writer = c.startNode(t, writer, s3)
 	c.startNode(t, keelson.Config{Role: model.Compactor}, s3)
 	c.reader = c.startNode(t, reader, http.HandlerFunc(c.serveReader))
 	c.server = server{t, c.reader.URL()}
@@ -327,7 +346,7 @@ func (c cluster) awaitWhole(rollup string, until time.Time) {
 func (c cluster) retain(table string, since time.Time) {
 	c.t.Helper()
 	_, err := c.Maintenance.SetRetention(c.t.Context(), connect.NewRequest(&api.SetRetentionRequest{
-		Id: model.NewID().String(), Table: table, Keep: durationpb.New(time.Since(since).Round(time.Second)),
+		Id: model.NewID().String(), Table: table, Keep: durationpb.New(time.Since(since).Round(time.Second)), Erase: c.undoes,
 	}))
 	check(c.t, err)
 }

@@ -83,17 +83,27 @@ func (c cluster) comesToAnswer(statement, want string) {
 func TestNamesLeaveWithTheirLastPointAndReturnWithIt(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
-	c := startCluster(t)
+	c := startClusterThatUndoes(t)
 	late := hour(100).UnixMilli()
 	c.write("m,old=x gone=1 1", "all v=1 1", fmt.Sprint(`m,k=a v=1i,s="x",b=true `, late), fmt.Sprint("m,k=b,stray=x v=0.5,odd=1 ", late))
 	c.rollUp("m", "m_1h", time.Hour)
 	for _, table := range []string{"m", "m_1h", "all"} {
 		c.expire(table, hour(50), hour(1))
 	}
-	_, err := c.Maintenance.Delete(t.Context(), connect.NewRequest(&api.DeleteRequest{
-		Id: model.NewID().String(), Table: "m", Tags: map[string]string{"k": "b"}, MinTime: api.TimeOf(0), MaxTime: api.TimeOf(hour(200).UnixNano()),
-	}))
+	deleteStray := func(erase bool) uint64 {
+		deleted, err := c.Maintenance.Delete(t.Context(), connect.NewRequest(&api.DeleteRequest{
+			Id: model.NewID().String(), Table: "m", Tags: map[string]string{"k": "b"}, MinTime: api.TimeOf(0), MaxTime: api.TimeOf(hour(200).UnixNano()), Erase: erase,
+		}))
+		check(t, err)
+		return deleted.Msg.Index
+	}
+	mistake := deleteStray(false)
+	c.comesToAnswer("SELECT sum(odd) FROM m WHERE stray = 'x'", "")
+	_, err := c.Maintenance.Undo(t.Context(), connect.NewRequest(&api.UndoRequest{Id: model.NewID().String(), Indexes: []uint64{mistake}}))
 	check(t, err)
+	c.comesToAnswer("SELECT sum(odd) FROM m WHERE stray = 'x'", "m [0 1]")
+
+	deleteStray(true)
 	c.comesToAnswer("SHOW FIELD KEYS FROM m", "m [b boolean] [s string] [v integer]")
 	c.answers("SHOW TAG KEYS FROM m", "m [k]")
 	c.answers(`SHOW FIELD KEYS FROM "all"`, "")

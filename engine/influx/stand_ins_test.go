@@ -28,7 +28,7 @@ func (c cluster) writeHours(hours int) {
 }
 
 func (c cluster) clearPolicy(table, kind, into string) error {
-	_, err := c.Maintenance.ClearPolicy(c.t.Context(), connect.NewRequest(&api.PolicyRequest{Id: model.NewID().String(), Table: table, Kind: kind, Into: into}))
+	_, err := c.Maintenance.ClearPolicy(c.t.Context(), connect.NewRequest(&api.PolicyRequest{Id: model.NewID().String(), Table: table, Kind: kind, Into: into, Erase: c.undoes}))
 	return err
 }
 

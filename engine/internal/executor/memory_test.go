@@ -15,6 +15,7 @@ import (
 	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/tally"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -228,12 +229,30 @@ func TestARollupWaitsForRoomToDecodeARowGroup(t *testing.T) {
 }
 
 func TestAWideRollupInSharesHasFewRowGroups(t *testing.T) {
+	if groups := groupsOfAWideRollup(t, 20<<20); groups > fewGroups {
+		t.Errorf("it has %d row groups", groups)
+	}
+}
+
+func TestAWideRollupInLessMemoryHasAsFewRowGroups(t *testing.T) {
+	var many error
+	if groups := groupsOfAWideRollup(t, 16<<20); groups > 2*fewGroups {
+		t.Errorf("it has %d row groups", groups)
+	} else if groups > fewGroups {
+		many = fmt.Errorf("it has %d row groups, and not %d", groups, fewGroups)
+	}
+	known.Bug(t, many)
+}
+
+const fewGroups = 20
+
+func groupsOfAWideRollup(t *testing.T, memory int64) (groups int) {
 	need.Long(t)
 	t.Parallel()
 	const devices = 8000
 	n := newFakeNode()
 	n.WriteFlags(t, devices)
-	task := enginetest.Hourly("flags", "hourly", 20<<20)
+	task := enginetest.Hourly("flags", "hourly", memory)
 	task.Inputs, task.Budget.Files = n.FilesOf("flags", model.AllTime()), 16
 	var sink model.Outputs
 	if err := n.Executor.StreamRollup(t.Context(), n, task, &sink); err != nil {
@@ -242,11 +261,11 @@ func TestAWideRollupInSharesHasFewRowGroups(t *testing.T) {
 	for _, output := range sink.All() {
 		n.Land("hourly", output, nil)
 	}
-	groups := 0
 	n.EachGroup(t, "hourly", func(*points.Vectors) { groups++ })
-	if got := n.Total(t, "hourly", "n0_7"); got.Count != devices || groups > devices/400 {
+	if got := n.Total(t, "hourly", "n0_7"); got.Count != devices {
 		t.Errorf("%d row groups hold %v", groups, got)
 	}
+	return groups
 }
 
 // hollow is an object of zeros, which says that nearly all of it is its footer.
