@@ -152,7 +152,7 @@ func (p *Promotion) takeTheRest(ctx context.Context, loseTheRest bool) (fenced b
 	}
 	shortfall := p.old.End.Unread
 	if shortfall == nil {
-		shortfall = m.until(ctx, restPatience, func() bool { return m.covers(p.old) })
+		shortfall = m.until(ctx, restPatience, func() bool { return m.covers(p.old) || m.chainCovers(p.old) })
 	}
 	if shortfall != nil && (!loseTheRest || p.Name != m.claim.Standby.Name) {
 		return false, shortfall
@@ -174,6 +174,13 @@ func (p *Promotion) takeTheRest(ctx context.Context, loseTheRest bool) (fenced b
 		return false, fmt.Errorf("%v has been restored meanwhile", m.Primary.Place)
 	}
 	return true, err
+}
+
+// chainCovers reports whether the standby's chain has passed an extent, whichever mirror has taken it there. One that keeps
+// leaping behind another may go long without a state of its own that the chain has reached.
+func (m *mirror) chainCovers(extent recovery.Extent) bool {
+	end := m.end
+	return m.source != nil && !end.isBroken && end.Cluster == extent.Cluster && end.Last.Index >= extent.End.Last.Index
 }
 
 // fenceOld ends the old cluster's archive, after which it can confirm no write and no order, and delete nothing.

@@ -35,6 +35,7 @@ The shipped policies, the unit and the manifest were not tried.
 | Find | Fix |
 |---|---|
 | After the loss of the region, a mirror outlived the promotion for as long as the old bucket stayed away. Each round failed before it could run into the fence. | It reads the standby's claim after each round that fails. If the old bucket hangs, a round takes up to 2 minutes to fail. |
+| The first fix redrew the simulator's runs, and in seed 244 a promotion then took too long. The archive was trimmed so fast that it kept leaping, and it did not see that a mirror had long since caught up. | It fences the old archive once the standby's chain has caught up, whoever wrote that. |
 | `keelson dev` said that a turbine was erased, and had only hidden it for three days. | The sample erases it. |
 | `keelson audit` advised only `drop-file`, though the standby had the object. | It names `--mend` first. |
 | A copy that was refused said that it would go on if it was run again. | It no longer says so. |
