@@ -167,4 +167,5 @@ Each file in [testers/](testers) is what one model found in an area that it had 
 - [Writing points](testers/writing-points.md): What do slow stores and bursts do to a write?
 - [Deletes](testers/deletes.md): Does a delete take what the manual says, and nothing else?
 - [The promises and the fence](testers/promises-and-fence.md): Do they hold under faults on real processes?
+- [The lead and large expiries](testers/lead-and-expiries.md): Does the lead move only for a fault of its own, and does an expiry survive a kill?
 - [The standby](testers/standby.md): Does a promotion at any instant keep all that it says it keeps?

@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/oklog/ulid/v2"
 
 	"github.com/tidewell-grid/keelson/internal/fence"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
@@ -125,18 +127,39 @@ func TestALargeExpiryKeepsToTheBucketsRateThroughAChangeOfLeader(t *testing.T) {
 	})
 }
 
+// fillOldHours gives each as many files as one job can drop, and adds one file of the present.
+func (c *cluster) fillOldHours(hours time.Duration) {
+	for hour := range hours {
+		files := make([]model.File, jobs.MaxFiles)
+		for i := range files {
+			files[i] = foreign("raw", (hour-48)*time.Hour, (hour-47)*time.Hour-1)
+		}
+		_, err := c.commit(files, nil)
+		c.check(err)
+	}
+	c.add(foreign("raw", -time.Minute, 0))
+}
+
+func TestTheFilesOfALargeExpiryLeaveAsQuicklyOnceTheRetentionIsLengthened(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.fillOldHours(3)
+		c.elect()
+		time.Sleep(10 * time.Second)
+		c.retain("raw", time.Hour)
+		c.until("the first entry", time.Second, func() bool { return len(c.runs(jobs.Retention)) > 0 })
+		c.retain("raw", 100*time.Hour)
+		c.equal("files are left", c.view().Catalog().Len() > jobs.MaxFiles, true)
+		time.Sleep(2 * time.Second)
+		left := c.view().Catalog().Len()
+		known.Bug(c.t, unless(left == 1, fmt.Sprint(left, " files are left after 2 s")))
+		c.until("they leave in the end", time.Minute, func() bool { return c.view().Catalog().Len() == 1 })
+	})
+}
+
 func TestALargeExpiryIsHiddenAtOnceAndItsFilesLeaveWithoutTheBucket(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		const hours = 5
-		for hour := range time.Duration(hours) {
-			files := make([]model.File, jobs.MaxFiles)
-			for i := range files {
-				files[i] = foreign("raw", (hour-48)*time.Hour, (hour-47)*time.Hour-1)
-			}
-			_, err := c.commit(files, nil)
-			c.check(err)
-		}
-		c.add(foreign("raw", -time.Minute, 0))
+		c.fillOldHours(hours)
 		c.elect(latency(time.Second))
 		time.Sleep(10 * time.Second)
 

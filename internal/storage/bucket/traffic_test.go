@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 )
 
 func TestOnlyALastingFailureIsNamedAndItIsLoggedOnce(t *testing.T) {
@@ -82,6 +84,21 @@ func TestUploadsThatWorkOutweighTrialsThatFail(t *testing.T) {
 	if uploads, _ := calls.faults(now); uploads || calls.failure(now) != nil {
 		t.Errorf("uploads are said to fail: %v", calls.failure(now))
 	}
+}
+
+// A writer that gets no points has only its trial uploads to show that it would take them.
+func TestOneFolderThatFailsIsNoOutageOfAllUploads(t *testing.T) {
+	calls, now := newTraffic(slog.New(slog.DiscardHandler), ""), time.Now()
+	for range 10 {
+		now = now.Add(time.Second)
+		calls.count(putObject, "cluster/data/wind_1m/file", now, now, ErrDenied)
+		calls.count(putObject, "cluster/data/trial/file"+TrialSuffix, now, now, nil)
+	}
+	var wrong error
+	if uploads, _ := calls.faults(now); uploads {
+		wrong = errors.New("all uploads are said to fail")
+	}
+	known.Bug(t, wrong)
 }
 
 func TestAFewWritesOfTheLedgerThatAreTurnedAwayAreNoFault(t *testing.T) {
