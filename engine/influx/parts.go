@@ -33,6 +33,9 @@ func (p *plan) fillsFromNeighbours() bool {
 
 // answerInParts gives the rows of a plan that has proved too large to read at once.
 func (s *selection) answerInParts(ctx context.Context, whole *plan, l layout) error {
+	if err := s.findCut(ctx, whole); err != nil {
+		return err
+	}
 	parts := query.Parts{Span: whole.own.span, Descending: !s.ascending}
 	parts.Extent = func(span model.Span) (model.Span, error) { return s.extentOfReads(ctx, whole, span) }
 	if len(whole.calls) > 0 {
@@ -44,12 +47,8 @@ func (s *selection) answerInParts(ctx context.Context, whole *plan, l layout) er
 	pass := func(out rowSink) error {
 		return parts.Divide(func(span model.Span, divisible bool) (load float64, err error) {
 			defer s.scratch()()
-			s.divisible, s.load, s.demand = divisible, 0, demand{steps: map[*plan]steps{}}
-			p, err := s.planOf(whole.level, scope{span: span})
+			p, err := s.readPart(ctx, whole, span, divisible)
 			if err != nil {
-				return 0, err
-			}
-			if err := s.readAll(ctx, p, showsTimes); err != nil {
 				return 0, err
 			}
 			s.presence.addSilent(p)
@@ -60,6 +59,38 @@ func (s *selection) answerInParts(ctx context.Context, whole *plan, l layout) er
 		return s.giveUniformly(whole, l, whole.names, func(out rowSink) error { return s.regrouped(out, pass) })
 	}
 	return s.giveUniformly(whole, l, whole.names, pass)
+}
+
+// readPart plans and reads one stretch of a plan's time.
+func (s *selection) readPart(ctx context.Context, whole *plan, span model.Span, divisible bool) (*plan, error) {
+	s.divisible, s.load, s.demand = divisible, 0, demand{steps: map[*plan]steps{}}
+	p, err := s.planOf(whole.level, scope{span: span})
+	if err != nil {
+		return nil, err
+	}
+	return p, s.readAll(ctx, p, showsTimes)
+}
+
+// findCut reads the steps that a plan's range cuts, since only those can cut an expired window. The warning of that must
+// precede the first row, and the read of the whole plan may have given up before it came to such a window.
+func (s *selection) findCut(ctx context.Context, whole *plan) error {
+	if s.cut != nil || !slices.ContainsFunc(whole.reads, func(r *read) bool { return r.inputs[0].aggregated }) {
+		return nil
+	}
+	span := whole.own.span
+	for _, end := range []int64{span.Min, span.Max} {
+		step := whole.step.Of(end)
+		if overlap(step, span) == step {
+			continue
+		}
+		release := s.scratch()
+		_, err := s.readPart(ctx, whole, overlap(step, span), false)
+		release()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // extentOfReads returns the part of a span outside which a plan finds no point.

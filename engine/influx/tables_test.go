@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/tidewell-grid/keelson"
 	"github.com/tidewell-grid/keelson/api"
@@ -210,6 +211,30 @@ func TestAnExportOfStepsHasNoLimit(t *testing.T) {
 	}
 	if got := c.ask("SELECT max(v) FROM m WHERE v > 0 AND time < 150000s GROUP BY time(1s), turbine fill(none)"); len(got.Series) != 3 {
 		t.Errorf("with a condition, it got %.200s", spell(got))
+	}
+}
+
+// The first table is too large to read at once, so only the last part finds that the range cuts a window of the second.
+func TestATableInPartsSaysThatItLeavesOutAStep(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	const minutes, turbines = 2100, 100
+	for turbine := 0; turbine < turbines; turbine += 25 {
+		var lines []string
+		for i := range 25 * minutes {
+			lines = append(lines, fmt.Sprintf("large,turbine=t%d v=1 %d", turbine+i%25, i/25*60_000))
+		}
+		c.write(lines...)
+	}
+	const last = minutes * 60_000
+	c.write("old v=1 0", fmt.Sprintf("old v=1 %d", last+10_000), fmt.Sprintf("old v=2 %d", last+20_000), fmt.Sprintf("old v=3 %d", last+50_000))
+	end := time.UnixMilli(last).Add(time.Hour)
+	c.rollUp("old", "old_1m", time.Minute)
+	c.awaitWhole("old_1m", end)
+	c.expire("old", end.Add(48*time.Hour), end)
+	r := c.askAs(api.CSV, fmt.Sprintf("SELECT mean(v) FROM large, old WHERE time >= 0 AND time < %dms GROUP BY time(1m), turbine fill(none)", last+30_000))
+	if rows := strings.Count(r.body, "\n") - 1; rows != minutes*turbines+1 || !strings.Contains(r.header.Get(api.WarningHeader), "left out") {
+		t.Errorf("it got %d and %d rows, with the warning %q", r.status, rows, r.header.Get(api.WarningHeader))
 	}
 }
 
