@@ -67,7 +67,7 @@ all their viewers wait for, never ended, and held their places. Two changes foll
 
 | Change | Why |
 |---|---|
-| The oldest query goes first, less twice the time that it has had | A node then ends what it has begun. Without the second part, one export would stop every panel. |
+| The oldest query goes first, less twice the time that it has had (since taken back) | A node then ends what it has begun. Without the second part, one export would stop every panel. |
 | A reader's cache counts as work for the collector | Collecting took a seventh of a busy reader's time. It now keeps up to 640 MiB more garbage, within an eighth of its limit. |
 
 | One reader at 450 queries a second, on four busy cores with its writer: p99 in ms; refused of 9,000 | Cold | Calm | Replaced |
@@ -81,3 +81,20 @@ Those are single runs with three hours of history and a million points a second.
 The host withheld almost half of the cores' time, and writes took up to 12 s, so these runs say little of capacity. But the panels by site still took 30 s, and each answer took more processor time than in the first runs.
 So the new order is not shown to help there, and may do harm: it slows the large queries for whose results others wait. The next suspects are that those waiters fill the 256 places of a node,
 and that eight readers which all start cold under full load never catch up. Neither was traced. Start with a profile of one reader in that run, on a quiet machine.
+
+### The order was taken back
+
+b873dcfb then ran beside the same commit without that order, at once, on 16 cores each of a machine that ran nothing else. Each load ran once. Its host withheld 5 to 13% of the cores' time. No answer was wrong.
+
+```sh
+keelson bench dashboard-mix --realistic --small-readers --readers 2 --files 0 --history 3h --settle 2s --queries 350 --alerts 700    # and 500, 1000; and 750, 1500
+```
+
+| Offered to two readers, a second | Answered a second in calm: oldest first; in turn | Failed over all 80 s | The long panel by site in calm, p99 in s |
+|---|---|---|---|
+| 1,050 | 175; 470 | 80%; 49% | 24; 6.3 |
+| 1,500 | 168; 497 | 87%; 66% | 26; 6.4 |
+| 2,250 | 128; 441 | 92%; 77% | 28; 5.4 |
+
+Taking turns answered about three times as many, and failed fewer in each of the twelve stretches. So the order of ab93ef0d was reverted, and the gain in the table above cannot be credited to it.
+These loads are two to five times what was served, and none near the limit was compared. Two readers answer about 240 queries a second each under this overload, where the target needs 375.

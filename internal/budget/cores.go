@@ -11,7 +11,7 @@ import (
 )
 
 // scheduler hands out the cores by weighted fair queueing: a free core goes to the waiting kind of work that
-// has had the least time for its weight. Within a kind, tasks are served in order of arrival, but for those of a query.
+// has had the least time for its weight. Within a kind, tasks are served in order of arrival.
 type scheduler struct {
 	size   int
 	queues []*queue
@@ -45,49 +45,6 @@ type queue struct {
 type task struct {
 	granted chan struct{}
 	since   time.Time
-	// of is nil unless it is one of a query's.
-	of *asking
-}
-
-// asking is a query's place in the queue, which the scheduler's lock guards.
-//
-// A query takes a core dozens of times. If it went to the back each time, then on a busy node hundreds would be half done at once,
-// and the large ones would never end. So the oldest goes first. Its own time counts against it, so a large one holds up no other for long.
-type asking struct{ rank time.Time }
-
-const (
-	// rankPerUse leaves a query of any length half of a core while others wait.
-	rankPerUse = 2
-	// mostSeniority keeps one that has long waited for its client from saving that time up.
-	mostSeniority = time.Second
-)
-
-type askingKey struct{}
-
-// Asking returns the context of a request that has just arrived, whose tasks of model.QueryWork keep its place in the queue.
-func Asking(ctx context.Context) context.Context {
-	return context.WithValue(ctx, askingKey{}, &asking{time.Now()})
-}
-
-func (t *task) rank() time.Time {
-	if t.of == nil {
-		return t.since
-	}
-	return t.of.rank
-}
-
-// takeFirst removes the waiter whose turn it is.
-func (q *queue) takeFirst() task {
-	first := 0
-	for i := 1; i < len(q.waiters) && q.work == model.QueryWork; i++ {
-		if q.waiters[i].rank().Before(q.waiters[first].rank()) {
-			first = i
-		}
-	}
-	t := q.waiters[first]
-	copy(q.waiters[1:], q.waiters[:first])
-	q.waiters = q.waiters[1:]
-	return t
 }
 
 // entryFee is charged as a task begins, so that a kind cannot take every free core before any of its time is known.
@@ -144,23 +101,18 @@ func (q *queue) Acquire(ctx context.Context) (release func(), err error) {
 	}
 	q.brake.pass(turnBytes)
 	granted := make(chan struct{})
-	of, _ := ctx.Value(askingKey{}).(*asking)
 	q.mu.Lock()
 	if len(q.waiters) == 0 {
 		q.served = max(q.served, q.clock)
 	}
-	now := time.Now()
-	if of != nil && now.Sub(of.rank) > mostSeniority {
-		of.rank = now.Add(-mostSeniority)
-	}
-	q.waiters = append(q.waiters, task{granted, now, of})
+	q.waiters = append(q.waiters, task{granted, time.Now()})
 	q.dispatch()
 	q.mu.Unlock()
 	if !q.await(ctx, granted) && q.withdraw(granted) {
 		return nil, context.Cause(ctx)
 	}
 	began := time.Now()
-	return func() { q.release(time.Since(began), of) }, nil
+	return func() { q.release(time.Since(began)) }, nil
 }
 
 // withdraw reports false if the waiter was granted first.
@@ -174,12 +126,9 @@ func (q *queue) withdraw(granted chan struct{}) bool {
 	return i >= 0
 }
 
-func (q *queue) release(took time.Duration, of *asking) {
+func (q *queue) release(took time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if of != nil {
-		of.rank = of.rank.Add(rankPerUse * took)
-	}
 	q.held, q.busy = q.held-1, q.busy-1
 	q.used, q.served = q.used+took, q.served+took/time.Duration(q.weight)
 	q.dispatch()
@@ -202,8 +151,8 @@ func (s *scheduler) dispatch() {
 		if s.busy < s.size {
 			s.handedOut = time.Now()
 		}
-		close(q.takeFirst().granted)
-		q.held, s.busy = q.held+1, s.busy+1
+		close(q.waiters[0].granted)
+		q.waiters, q.held, s.busy = q.waiters[1:], q.held+1, s.busy+1
 		s.clock, q.served = max(s.clock, q.served), q.served+entryFee/time.Duration(q.weight)
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/relay"
@@ -106,15 +105,8 @@ func (s *Server) Handle(pattern string, right model.Right, handler http.Handler)
 		s.services = append(s.services, name)
 		handler = s.gate.GuardRPC(needed, handler)
 	}
-	handler = s.authorize(needed, relay.AwaitStart(s.node, keepingPlace(handler)))
+	handler = s.authorize(needed, relay.AwaitStart(s.node, handler))
 	s.mux.Handle(pattern, promhttp.InstrumentHandlerDuration(s.served.MustCurryWith(prometheus.Labels{"route": pattern}), handler))
-}
-
-// keepingPlace gives each request one place in the queue for the queries' cores, however often it takes one.
-func keepingPlace(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		next.ServeHTTP(w, r.WithContext(budget.Asking(r.Context())))
-	})
 }
 
 // HandlePeers serves the node-to-node links, which check their own credentials and outlive a drain.
