@@ -18,7 +18,7 @@ Every 50 ms it gives a random third of the nodes' threads the lowest priority. S
 | The output has its room at once. Each turn on a core meets the brake, which gives pages back past the limit. | 241, 243, 247, 252, 253, **280** |
 | The brake begins a quarter below the limit, whatever passes for alive. A turn ends after each row group. | 235 to 247 in six runs |
 | It begins a third below, and a file is handed on after 4 MiB and not 8 | 210 to 247 in eight runs, and **268** |
-| The turn ends before each row group is encoded, and not after | 201 to 243 in twelve runs |
+| The turn ends before each row group is encoded, and not after | 195 to 245 in twenty runs |
 
 The last change matters because one turn had both filled a pile and encoded it, which took up to 84 MiB. The longest now takes about 50, and the brake leaves at most 64.
 

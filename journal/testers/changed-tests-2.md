@@ -7,7 +7,7 @@ It judged by reading, except where a figure is given. It read only the names of 
 
 | What | How | What was done |
 |---|---|---|
-| `AWideRollupInSharesHasFewRowGroups` | It was given 20 MiB for 16. With 16 the rollup has 30 row groups, and 20 were allowed. | **Not fixed.** The old case is an expected failure with a ceiling, and a known issue. |
+| `AWideRollupInSharesHasFewRowGroups` | It was given 20 MiB for 16. With 16 the rollup has 27 to 31 row groups, and 20 were allowed. | **Not fixed.** The old case is an expected failure with a ceiling, and a known issue. |
 | `NamesLeaveWithTheirLastPointAndReturnWithIt` | It no longer undid anything. | It undoes a delete again, and then erases. It does not demand that a hidden point's names leave. |
 | `EachAnswerOfAHistoryIsARecountOrARefusal` | Its cluster has no undo window, so each of its undos is refused. | **Not put back.** A version in which every undo must succeed passed five runs, which is too few for a test on real time. |
 | `AnUndoThroughAReaderOutlastsTheBucketAndItsLeader` | Its last check held before the leader was frozen. | Another leader must now confirm the undo. |
