@@ -31,6 +31,8 @@ type Lineage struct {
 	OldCopy bool
 	// Cleared is set if that rollup makes no more windows.
 	Cleared bool
+	// DropIsRevocable is set while the table keeps files only so that its drop can be undone. It may have newer ones too.
+	DropIsRevocable bool
 	// Rollups names the tables whose source this one is.
 	Rollups []string
 	// RoundedUntil and Origin are as in a Policy.

@@ -10,7 +10,9 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/tidewell-grid/keelson"
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -65,6 +67,34 @@ func TestADroppedTableDoesNotAnswerFromItsRollup(t *testing.T) {
 	c.answers("SELECT count(rpm), count(kw::float) FROM wind", "wind [0 1 <nil>]")
 	c.answers("SHOW SERIES", "[wind]")
 	c.answers("SELECT count(kw) FROM wind_1d", "wind_1d [0 48]")
+}
+
+func TestADroppedTableIsNotListedWhileItsDropCanBeUndone(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c := newCluster(t, t.TempDir)
+	c.undoes = true
+	c.start(t, keelson.Config{Role: model.Reader})
+	drop := func(table string) uint64 {
+		reply, err := c.Maintenance.DropTable(t.Context(), connect.NewRequest(&api.DropTableRequest{Id: model.NewID().String(), Table: table}))
+		check(t, err)
+		return reply.Msg.Index
+	}
+	c.write("solar kw=1 1", "wind,turbine=t1 kw=1 1")
+	c.rollUp("wind", "wind_1h", time.Hour)
+	c.comesToAnswer("SELECT count(kw) FROM wind_1h", "wind_1h [0 1]")
+	drop("wind_1h")
+	c.answers("SHOW MEASUREMENTS", "measurements [solar] [wind]")
+	drop("wind")
+	solar := drop("solar")
+	c.answers("SHOW MEASUREMENTS", "")
+	c.answers("SHOW FIELD KEYS FROM wind", "")
+	c.write("wind kw=2 2")
+	c.answers("SELECT kw FROM wind", "wind [2 2]")
+	c.answers("SHOW MEASUREMENTS", "measurements [wind]")
+	_, err := c.Maintenance.Undo(t.Context(), connect.NewRequest(&api.UndoRequest{Id: model.NewID().String(), Indexes: []uint64{solar}}))
+	check(t, err)
+	c.answers("SHOW MEASUREMENTS", "measurements [solar] [wind]")
 }
 
 func TestAClearedRollupHidesNoNewerPoint(t *testing.T) {

@@ -50,9 +50,45 @@ func (s *session) rawTable(table string) string {
 	}
 }
 
+// storedTables returns, in order, the tables that have a file, apart from those that a drop has hidden.
+func (s *session) storedTables(ctx context.Context) (stored []string, _ error) {
+	tables, err := s.snapshot.State().Tables(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, table := range tables {
+		emptied, err := s.isEmptied(ctx, table)
+		if err != nil {
+			return nil, err
+		}
+		if !emptied {
+			stored = append(stored, table)
+		}
+	}
+	return stored, nil
+}
+
+// isEmptied reports whether a table has been dropped, and has got no file since.
+func (s *session) isEmptied(ctx context.Context, table string) (bool, error) {
+	if !s.snapshot.State().Lineage(table).DropIsRevocable {
+		return false, nil
+	}
+	files, err := s.snapshot.State().Files(ctx, model.Selection{Table: table, Span: model.AllTime()})
+	if err != nil {
+		return false, err
+	}
+	hidesAll := func(d model.Delete) bool { return d.Span == model.AllTime() && len(d.Tags) == 0 && d.Striping.All() }
+	for file := range files {
+		if !slices.ContainsFunc(file.PendingDeletes, hidesAll) {
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
 // measurements returns, in order, the raw tables in a place that have rows, in themselves or in a rollup.
 func (s *session) measurements(ctx context.Context, in place) ([]string, error) {
-	stored, err := s.snapshot.State().Tables(ctx)
+	stored, err := s.storedTables(ctx)
 	tables := map[string]bool{}
 	for _, table := range stored {
 		raw := s.rawTable(table)
@@ -119,7 +155,7 @@ func (s *session) tablesIn(ctx context.Context, sources influxql.Sources, databa
 	if len(sources) == 0 {
 		return s.measurements(ctx, place{database: cmp.Or(database, s.database)})
 	}
-	stored, err := s.snapshot.State().Tables(ctx)
+	stored, err := s.storedTables(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -16,6 +17,7 @@ func (v *View) Lineage(table string) model.Lineage {
 	t := v.Table(table)
 	lineage := model.Lineage{Grain: cmp.Or(t.Grain, copiedWindow(t.Origin)), Rollups: slices.Clone(t.Targets), RoundedUntil: v.roundedUntil, Origin: t.Origin, Schema: v.Table(v.Root(table)).Schema}
 	lineage.OldCopy = t.oldCopy && !t.IsCopyOfRollup()
+	lineage.DropIsRevocable = slices.ContainsFunc(v.guardsOf(table), func(guard *logpb.Revocable) bool { return guard.Kind == kindDrop && guard.Table == table })
 	if t.Rollup != nil {
 		lineage.Source, lineage.Cleared = t.Rollup.Source, t.Rollup.Cleared
 	}
