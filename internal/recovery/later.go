@@ -99,7 +99,7 @@ func (r *Restore) carryOver(ctx context.Context, undo []uint64) error {
 		if slices.Contains(r.Undone, order.Index) {
 			r.addCaveat("An earlier restore undid the order at index %d. This state has obeyed it.", order.Index)
 		} else if slices.Contains(r.past.undone, order.Index) {
-			r.addCaveat("The cluster later undid the order at index %d. This state has obeyed it.", order.Index)
+			r.addCaveat("The cluster later undid the order at index %d. This state has obeyed it.%s", order.Index, r.past.adviseOnUndone(order.Index))
 		}
 	}
 	r.findDoubts(ctx)

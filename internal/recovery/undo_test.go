@@ -253,6 +253,24 @@ func TestNoLaterRestoreRepeatsAnUndoneDelete(t *testing.T) {
 	}
 }
 
+// The backup has the mistake and not its undo, so the mistake would become final again.
+func TestARestoreSaysWhatBecomesOfAnOrderWhoseUndoItGivesUp(t *testing.T) {
+	for advice, err := range map[string]func(ruin) uint64{
+		"run `keelson undo %d` again":       func(r ruin) uint64 { return r.erase(t, "wind", firstHour) },
+		"go back to before index %d, or to": func(r ruin) uint64 { return r.drop(t, "wind") },
+	} {
+		r := newRuin(t)
+		r.save(t, at(1))
+		r.checkpoint(t)
+		mistake := err(r.byMistake())
+		backup := r.backUp(t)
+		plan := must(r.undo(t, mistake).plan(t, from(backup)))
+		if len(plan.Caveats) != 1 || !strings.Contains(plan.Caveats[0], fmt.Sprintf(advice, mistake)) {
+			t.Errorf("the report says %q", plan.Caveats)
+		}
+	}
+}
+
 func TestALongerWindowOffersNoUndoThatIsTooLate(t *testing.T) {
 	r, mistake := mistaken(t)
 	r.Pass(0)
@@ -302,6 +320,25 @@ func TestAnUndoNamesTheOrdersThatDependOnIt(t *testing.T) {
 			r.refusesUndo(t, fmt.Sprintf("`keelson undo %d %d`", mistake, later), mistake)
 			r.undo(t, mistake, later).shows(t, 1, 2)
 		})
+	}
+}
+
+// The first order stands in the way of the mistake, and the second only in the way of the first.
+func TestARefusedUndoNamesAllThatMustGoWithIt(t *testing.T) {
+	for _, final := range []bool{false, true} {
+		r := newRuin(t).byMistake()
+		r.save(t, at(1))
+		r.setRollup(t, "hours")
+		mistake := r.State.Position().Index
+		first := r.order(t, &logpb.Order{Table: "hours", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Rollup, Into: "days", Window: 24 * hour}}})
+		second := r.retain(t, "days", 48*hour)
+		if final {
+			r.finalize(t, second)
+			r.refusesUndo(t, "Not all of those can be undone", mistake)
+			continue
+		}
+		r.refusesUndo(t, fmt.Sprintf("`keelson undo %d %d %d`", mistake, first, second), mistake)
+		r.undo(t, mistake, first, second).shows(t, 1)
 	}
 }
 

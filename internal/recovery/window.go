@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -26,6 +27,17 @@ func (r *Restore) keepUndoWindows() {
 	for i := range r.Deletes {
 		r.Deletes[i].Revocable = open[r.Deletes[i].id()]
 	}
+}
+
+// adviseOnUndone says how to keep the rows that an order hides in the source, whose undo the restore gives up.
+func (p *past) adviseOnUndone(index uint64) string {
+	switch record := p.source.Jobs().Revocable(index); {
+	case len(record.GetSpans()) > 0:
+		return fmt.Sprintf(" IT CANNOT BE UNDONE after this restore. To keep its rows, go back to before index %d, or to after its undo.", index)
+	case record.GetKind() == logpb.Revocable_KIND_DELETE:
+		return fmt.Sprintf(" To keep its rows, run `keelson undo %d` again before it is final.", index)
+	}
+	return ""
 }
 
 // revocableDeletes returns the deletes and drops that the old cluster could still undo. It goes by their ids, since a restore

@@ -35,7 +35,6 @@ func (v *View) CheckUndo(indexes []uint64) error {
 	if err := validateUndo(&logpb.Undone{Indexes: indexes}); err != nil {
 		return err
 	}
-	var obstacles []*logpb.Revocable_Obstacle
 	for _, index := range indexes {
 		record := v.Revocable(index)
 		if record == nil {
@@ -44,10 +43,27 @@ func (v *View) CheckUndo(indexes []uint64) error {
 		if err := v.checkRevertible(record, indexes); err != nil {
 			return err
 		}
-		standing := cow.Without(record.Obstacles, func(o *logpb.Revocable_Obstacle) bool { return v.supersedes(o.Index, record) })
-		obstacles = slices.Concat(obstacles, standing, v.clearings(record, indexes))
 	}
-	return v.refuseFor(obstacles, indexes)
+	return v.refuseFor(v.allObstacles(indexes), indexes)
+}
+
+// allObstacles returns what stands in the way of undoing some revocable orders, and in turn what stands in the way of those.
+func (v *View) allObstacles(indexes []uint64) (obstacles []*logpb.Revocable_Obstacle) {
+	undone := slices.Clone(indexes)
+	for i := 0; i < len(undone); i++ {
+		record := v.Revocable(undone[i])
+		standing := cow.Without(record.Obstacles, func(o *logpb.Revocable_Obstacle) bool { return v.supersedes(o.Index, record) })
+		for _, obstacle := range slices.Concat(standing, v.clearings(record, indexes)) {
+			if slices.Contains(undone, obstacle.Index) {
+				continue
+			}
+			obstacles = append(obstacles, obstacle)
+			if v.Revocable(obstacle.Index) != nil && len(undone) < MaxUndone {
+				undone = append(undone, obstacle.Index)
+			}
+		}
+	}
+	return obstacles
 }
 
 // Undoing is what an undo would do to one table.
@@ -179,9 +195,8 @@ func (r *Tier) thinnedBy(d *PendingDelete) (thinned []model.Span) {
 	return thinned
 }
 
-// refuseFor names the obstacles that are not undone too, if there are any.
+// refuseFor names the obstacles to undoing some orders, if there are any.
 func (v *View) refuseFor(obstacles []*logpb.Revocable_Obstacle, undone []uint64) error {
-	obstacles = slices.DeleteFunc(obstacles, func(o *logpb.Revocable_Obstacle) bool { return slices.Contains(undone, o.Index) })
 	if len(obstacles) == 0 {
 		return nil
 	}
