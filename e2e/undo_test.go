@@ -92,6 +92,22 @@ func TestEachDestructiveCommandIsUndoneAsItSays(t *testing.T) {
 	c.try("history", "--table", "wind").expect(t, 0, "undo "+above)
 }
 
+func TestAnUndoWarnsBeforeItRemovesTheOnlyRecordOfSomePoints(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1, Flags: withUndoWindow})
+	c.check(c.postLines(c.ctx(), c.Nodes(model.Writer)[0], "wind kw=1 1"))
+	c.keelson("policy", "rollup", "wind", "--into", "wind_1h", "--window", "1h")
+	c.awaitCount("wind_1h", "kw", 1)
+	set := regexp.MustCompile(`(?m)^\d+`).FindString(c.keelson("history", "--table", "wind"))
+	if plan := c.keelson("undo", set, "--dry-run"); strings.Contains(plan, "for good") {
+		t.Errorf("an undo that loses no point says:\n%s", plan)
+	}
+	c.keelson("policy", "retention", "wind", "1d", "--erase", "--yes")
+	c.awaitFileCount("wind", 0)
+	c.try("undo", set).expect(t, 1, "wind_1h goes for good, with up to 1 row", "--yes")
+}
+
 func TestAnUndoNeedsTheAdminRightAndWorksThroughEveryProtocol(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Writers: 1, Readers: 1, TLS: true, Flags: withUndoWindow})

@@ -71,7 +71,7 @@ func (c *undoCommand) Run(ctx context.Context, s *session) error {
 	}
 	return s.show(done, func() {
 		printUndone(s.Out, fmt.Sprintf("Index %d has undone", done.Index), done)
-		warnOfExpiry(s.Out, done)
+		warnOfLoss(s.Out, done)
 	})
 }
 
@@ -101,13 +101,16 @@ func printPlannedUndo(out io.Writer, verb string, undo *api.UndoResponse) {
 		rows.row(t.Table, describeTotal(t.Uncovered), keep)
 	}
 	rows.flush()
-	warnOfExpiry(out, undo)
+	warnOfLoss(out, undo)
 }
 
-func warnOfExpiry(out io.Writer, undo *api.UndoResponse) {
+func warnOfLoss(out io.Writer, undo *api.UndoResponse) {
 	for _, t := range undo.Tables {
 		if t.Expiring.GetFiles() > 0 {
 			fmt.Fprintf(out, "Warning: %s then keeps %s, so up to %s will expire.\n", printable(t.Table), formatDuration(t.Keep.AsDuration()), count(t.Expiring.Rows, "row"))
+		}
+		if t.Withdrawn.GetFiles() > 0 {
+			fmt.Fprintf(out, "Warning: the rollup %s goes for good, with up to %s whose raw points have expired.\n", printable(t.Table), count(t.Withdrawn.Rows, "row"))
 		}
 	}
 }

@@ -72,18 +72,22 @@ type Undoing struct {
 	// Retention is the one that it would have, and Hidden a span outside of which the orders hide none of its rows.
 	Retention *logpb.Policy
 	Hidden    model.Span
+	// Unset is the index of the order that has set its rollup, if that is undone. The rows that it has made since then go.
+	Unset uint64
 }
 
 // Rehearse is for an undo that CheckUndo has passed. It returns the tables in order.
 func (v *View) Rehearse(indexes []uint64) (all []Undoing) {
 	for _, name := range v.tablesOf(indexes) {
 		t := v.Table(name)
-		undoing := Undoing{name, t.Retention, spans.Nowhere}
+		undoing := Undoing{Table: name, Retention: t.Retention, Hidden: spans.Nowhere}
 		for _, index := range slices.Backward(indexes) {
 			for _, d := range t.deletesAt(index) {
 				undoing.Hidden = spans.Hull(undoing.Hidden, d.Span)
 			}
 			switch record := v.Revocable(index); {
+			case record.Into == name && record.Policy == nil:
+				undoing.Unset = index
 			case record.Table != name:
 			case record.Kind == kindDrop && undoing.Retention == nil:
 				undoing.Retention = beforeOf(record, name).Retention
