@@ -35,8 +35,8 @@ var essentialPlants = []plant{
 		{"mirror/mirror.go", "m.carry(ctx); !whole {", "m.carry(ctx); !whole && m.end.Number == 0 {"},
 	}},
 	{"a successor that takes its fold to be current", Once, nil, []edit{
-		{"maintenance/fold_job.go", "	f.catchUp(view)\n	_, striped", "if f.trail != nil && f.task.Budget.Files < int(view.Position().Term) { " +
-			"task.Inputs = f.listing(f.trail.view) }\nf.catchUp(view)\n_, striped"},
+		{"maintenance/fold_job.go", "	f.catchUp(view)\n	f.takeComing(view)", "if f.trail != nil && f.task.Budget.Files < int(view.Position().Term) { " +
+			"task.Inputs = f.listing(f.trail.view) }\nf.catchUp(view)\nf.takeComing(view)"},
 		{"maintenance/fold.go", "f.current.Store(new(", "f.task.Budget.Files = int(f.Replica.View().Position().Term)\nf.current.Store(new("},
 	}},
 }
