@@ -166,6 +166,7 @@ Each file in [testers/](testers) is what one model found in an area that it had 
 - [Restores and disks](testers/restores.md): Does a restore get all that the survivors hold, and claim no more?
 - [Writing points](testers/writing-points.md): What do slow stores and bursts do to a write?
 - [Large writes](testers/large-writes.md): Do parts, `no_sync` and the quota keep what a client is promised?
+- [Rollups and merges](testers/rollups.md): Are their answers right on data that nobody tuned for?
 - [Deletes](testers/deletes.md): Does a delete take what the manual says, and nothing else?
 - [The promises and the fence](testers/promises-and-fence.md): Do they hold under faults on real processes?
 - [The lead and large expiries](testers/lead-and-expiries.md): Does the lead move only for a fault of its own, and does an expiry survive a kill?
