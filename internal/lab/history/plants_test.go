@@ -31,8 +31,8 @@ var plants = []plant{
 		{rules + "whole.go", "stopAt(below.windows.Dirty().Spans(r.align(span)))", "if below == r {\n\t\t\tstopAt(below.windows.Dirty().Spans(r.align(span)))\n\t\t}"},
 	}},
 	{"a successor takes its fold to be current", uncounted, []edit{
-		{"internal/maintenance/fold_job.go", "	f.catchUp(view)\n	_, striped", "if f.trail != nil && f.task.Budget.Files < int(view.Position().Term) { " +
-			"task.Inputs = f.listing(f.trail.view) }\nf.catchUp(view)\n_, striped"},
+		{"internal/maintenance/fold_job.go", "	f.catchUp(view)\n	f.takeComing(view)", "if f.trail != nil && f.task.Budget.Files < int(view.Position().Term) { " +
+			"task.Inputs = f.listing(f.trail.view) }\nf.catchUp(view)\nf.takeComing(view)"},
 		{"internal/maintenance/fold.go", "f.current.Store(new(", "f.task.Budget.Files = int(f.Replica.View().Position().Term)\nf.current.Store(new("},
 	}},
 	{"a rollup keeps the first value that it is given", "for the first and last", []edit{
