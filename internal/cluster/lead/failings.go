@@ -92,11 +92,12 @@ var failings = [...]failing{
 		},
 	},
 	{
+		name: "bucket", harm: noMaintenance, leaderOnly: true, confirm: timers.Tick,
+		fails: func(r results) bool { return r.behind && r.noBucket }, better: outdoes,
+	},
+	{
 		name: "maintenance", harm: noMaintenance, leaderOnly: true, confirm: timers.Tick,
-		fails: func(r results) bool { return r.behind },
-		better: func(r results, c candidate) bool {
-			return r.outdone.Rival != 0 && (c.ID == r.outdone.Rival || c.GetMaintains() && c.pass().Work == r.outdone.Pass.Work)
-		},
+		fails: func(r results) bool { return r.behind }, better: outdoes,
 	},
 	// A writer that the leader does not reach can show nothing. It gets its chance under one that does.
 	{
@@ -122,6 +123,12 @@ var failings = [...]failing{
 	{name: "disk", mild: true, confirm: timers.Confirm, fails: disk.sickens, better: quickerDisk},
 	{name: "cpu", mild: true, confirm: timers.Confirm, fails: cpu.sickens, better: cpu.eased},
 	{name: "load", mild: true, confirm: timers.Confirm, fails: load.sickens, better: load.eased},
+}
+
+// outdoes reports whether a candidate has a pass that the leader could not match. A trial says nothing of its disk.
+func outdoes(r results, c candidate) bool {
+	passed := c.ID == r.outdone.Rival || c.GetMaintains() && c.pass().Work == r.outdone.Pass.Work
+	return r.outdone.Rival != 0 && passed && !c.brings(r, 1, disk)
 }
 
 // wait is longer for a candidate that has failed lately, so that one that has not has time to show what it can do.
