@@ -101,3 +101,20 @@ So a quarter of the keys being slow stops all rollups, where it should only slow
 
 - A table's first window took 23 s. It has no stripe tag until its first merge, so one core sums it.
 - A writer needs about 7 GB of disk for 100 million files, and the room to rewrite that. On 8 GiB one writer could store no snapshot, and then [gave wrong advice as it restarted](bugs/replaying-writer-advises-a-restore.md).
+
+## A later build, on one machine
+
+**The full size was not run again** after the fold, merges and the pace of writes were rewritten. These are three runs of b873dcfb through crashes, and three of 385e2142 in calm, at 1.96 million points and series a second.
+Five writers shared one machine, with windows of 20 s. [The manual](../docs/performance.md#rollups-at-peak) has the commands, and b27aac5c beside them.
+
+| ms | Measured | The limit | The limit is |
+|---|---|---|---|
+| A window is whole, in calm | 403 to 454 | 135 | 0.45 s of CPU on 8 cores, an upload, and a commit with its feed |
+| Through a crash: a change is saved | 68 to 131 | 20 | An election |
+| The window is whole | 503 to 751 | 235 | As in calm, with the takeover |
+| A commit, at the median | 19 to 21 | 9 | Two round trips and a sync |
+| A write through the crashes: median; p99 | 246 to 263; 556 to 596 | 50; 310 | One upload and one commit |
+
+The limits are those above, with the CPU scaled by the number of rows. They are estimates. So a window is 2 to 3 times its limit, and a write 5 times.
+The benchmark prints only these totals. It does not time the steps within a window or a write, so this table cannot say which of them has shrunk. It has no second tier, real network, large catalog or crowd of readers,
+and its multiples cannot be compared with those of the full size.
