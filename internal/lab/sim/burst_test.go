@@ -19,7 +19,7 @@ func TestThrottlingCausesNoBurstOfRequests(t *testing.T) {
 		leader, followers := s.Writers()
 		onEach(followers[:2], (*Node).Crash)
 		for range 6 {
-			if all, _ := s.requestsWhileThrottled(leader, 0.3, 30); all > burstAim*budget {
+			if all, _ := s.requestsWhileThrottled(leader, 0.3); all > burstAim*budget {
 				burst = fmt.Errorf("there were %.1f requests a second for 30 s, where the budget is %d", all, budget)
 			}
 		}

@@ -139,7 +139,7 @@ func TestThrottlingKeepsTheRequestsWithinTheirBudget(t *testing.T) {
 			}
 			var mean, most float64
 			for range spells {
-				all, forCheckpoints := s.requestsWhileThrottled(leader, share, 30)
+				all, forCheckpoints := s.requestsWhileThrottled(leader, share)
 				if share == 0.7 { // A checkpoint that keeps failing, and its trials, come on top.
 					all -= min(forCheckpoints, budget/3)
 				}
@@ -162,18 +162,19 @@ func TestAJobThatKeepsFailingKeepsTheRequestsWithinTheirBudget(t *testing.T) {
 		leader, followers := s.Writers()
 		onEach(followers[:2], (*Node).Crash)
 		onEach(s.Nodes, func(n *Node) { n.Deny(jobs.CheckpointPrefix) })
-		s.requestsWhileThrottled(leader, 0.3, 30)
-		if all, _ := s.requestsWhileThrottled(leader, 0.7, 30); all > budget {
+		s.requestsWhileThrottled(leader, 0.3)
+		if all, _ := s.requestsWhileThrottled(leader, 0.7); all > budget {
 			excess = fmt.Errorf("there were %.1f requests a second, and not %d", all, budget)
 		}
 	}
 	known.Bug(t, excess)
 }
 
-// requestsWhileThrottled sends changes for a time, and returns how many requests the writers make of the bucket in a second.
-func (s *Script) requestsWhileThrottled(through *Node, share float64, seconds int) (all, forCheckpoints float64) {
+// requestsWhileThrottled sends changes for 30 s, and returns how many requests the writers make of the bucket in a second.
+func (s *Script) requestsWhileThrottled(through *Node, share float64) (all, forCheckpoints float64) {
+	const seconds = 30
 	onEach(s.Nodes, func(n *Node) { n.BucketThrottle, n.Requests, n.checkpointRequests = share, 0, 0 })
-	for range time.Duration(seconds) * time.Second / clientPause {
+	for range seconds * time.Second / clientPause {
 		s.Commit(through)
 		s.Run(clientPause)
 	}
@@ -181,7 +182,7 @@ func (s *Script) requestsWhileThrottled(through *Node, share float64, seconds in
 		all += float64(n.Requests)
 		forCheckpoints += float64(n.checkpointRequests)
 	})
-	return all / float64(seconds), forCheckpoints / float64(seconds)
+	return all / seconds, forCheckpoints / seconds
 }
 
 func TestThrottlingDoesNotMultiplyTheRequests(t *testing.T) {
