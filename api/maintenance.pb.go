@@ -1877,9 +1877,7 @@ type UndoneTable struct {
 	// Its retention afterwards, if it has one.
 	Keep *durationpb.Duration `protobuf:"bytes,5,opt,name=keep,proto3" json:"keep,omitempty"`
 	// The files with rows that this retention is past, and will soon take.
-	Expiring *FileTotal `protobuf:"bytes,6,opt,name=expiring,proto3" json:"expiring,omitempty"`
-	// The files with frozen windows of a rollup that the undo removes. Their source has expired, so they go for good.
-	Withdrawn     *FileTotal `protobuf:"bytes,7,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	Expiring      *FileTotal `protobuf:"bytes,6,opt,name=expiring,proto3" json:"expiring,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1938,13 +1936,6 @@ func (x *UndoneTable) GetKeep() *durationpb.Duration {
 func (x *UndoneTable) GetExpiring() *FileTotal {
 	if x != nil {
 		return x.Expiring
-	}
-	return nil
-}
-
-func (x *UndoneTable) GetWithdrawn() *FileTotal {
-	if x != nil {
-		return x.Withdrawn
 	}
 	return nil
 }
@@ -3566,13 +3557,12 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\fUndoResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12)\n" +
 	"\x06orders\x18\x02 \x03(\v2\x11.keelson.v1.OrderR\x06orders\x12/\n" +
-	"\x06tables\x18\x03 \x03(\v2\x17.keelson.v1.UndoneTableR\x06tablesJ\x04\b\x04\x10\x05\"\xfb\x01\n" +
+	"\x06tables\x18\x03 \x03(\v2\x17.keelson.v1.UndoneTableR\x06tablesJ\x04\b\x04\x10\x05\"\xc6\x01\n" +
 	"\vUndoneTable\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x123\n" +
 	"\tuncovered\x18\x04 \x01(\v2\x15.keelson.v1.FileTotalR\tuncovered\x12-\n" +
 	"\x04keep\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04keep\x121\n" +
-	"\bexpiring\x18\x06 \x01(\v2\x15.keelson.v1.FileTotalR\bexpiring\x123\n" +
-	"\twithdrawn\x18\a \x01(\v2\x15.keelson.v1.FileTotalR\twithdrawnJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"K\n" +
+	"\bexpiring\x18\x06 \x01(\v2\x15.keelson.v1.FileTotalR\bexpiringJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"K\n" +
 	"\tFileTotal\x12\x14\n" +
 	"\x05files\x18\x01 \x01(\x04R\x05files\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12\x14\n" +
@@ -3830,93 +3820,92 @@ var file_keelson_v1_maintenance_proto_depIdxs = []int32{
 	27, // 30: keelson.v1.UndoneTable.uncovered:type_name -> keelson.v1.FileTotal
 	48, // 31: keelson.v1.UndoneTable.keep:type_name -> google.protobuf.Duration
 	27, // 32: keelson.v1.UndoneTable.expiring:type_name -> keelson.v1.FileTotal
-	27, // 33: keelson.v1.UndoneTable.withdrawn:type_name -> keelson.v1.FileTotal
-	49, // 34: keelson.v1.Run.window_start:type_name -> google.protobuf.Timestamp
-	49, // 35: keelson.v1.Run.window_end:type_name -> google.protobuf.Timestamp
-	49, // 36: keelson.v1.Run.landed:type_name -> google.protobuf.Timestamp
-	52, // 37: keelson.v1.Run.striping:type_name -> keelson.v1.Striping
-	28, // 38: keelson.v1.ListRunsResponse.runs:type_name -> keelson.v1.Run
-	50, // 39: keelson.v1.ListRunsResponse.read:type_name -> keelson.v1.Read
-	48, // 40: keelson.v1.Policy.keep:type_name -> google.protobuf.Duration
-	48, // 41: keelson.v1.Policy.window:type_name -> google.protobuf.Duration
-	48, // 42: keelson.v1.Policy.delay:type_name -> google.protobuf.Duration
-	48, // 43: keelson.v1.Policy.late:type_name -> google.protobuf.Duration
-	49, // 44: keelson.v1.Policy.from:type_name -> google.protobuf.Timestamp
-	49, // 45: keelson.v1.Policy.whole_until:type_name -> google.protobuf.Timestamp
-	48, // 46: keelson.v1.Policy.idle:type_name -> google.protobuf.Duration
-	31, // 47: keelson.v1.ListPoliciesResponse.policies:type_name -> keelson.v1.Policy
-	50, // 48: keelson.v1.ListPoliciesResponse.read:type_name -> keelson.v1.Read
-	32, // 49: keelson.v1.ListPoliciesResponse.stripes:type_name -> keelson.v1.Stripe
-	47, // 50: keelson.v1.ListPoliciesResponse.origins:type_name -> keelson.v1.ListPoliciesResponse.OriginsEntry
-	49, // 51: keelson.v1.Job.min_time:type_name -> google.protobuf.Timestamp
-	49, // 52: keelson.v1.Job.max_time:type_name -> google.protobuf.Timestamp
-	49, // 53: keelson.v1.Job.since:type_name -> google.protobuf.Timestamp
-	49, // 54: keelson.v1.Job.next_attempt:type_name -> google.protobuf.Timestamp
-	48, // 55: keelson.v1.Job.idle:type_name -> google.protobuf.Duration
-	37, // 56: keelson.v1.ListJobsResponse.jobs:type_name -> keelson.v1.Job
-	48, // 57: keelson.v1.ListJobsResponse.collection_late:type_name -> google.protobuf.Duration
-	48, // 58: keelson.v1.ListJobsResponse.clock_behind:type_name -> google.protobuf.Duration
-	50, // 59: keelson.v1.ListJobsResponse.read:type_name -> keelson.v1.Read
-	49, // 60: keelson.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
-	49, // 61: keelson.v1.Order.time:type_name -> google.protobuf.Timestamp
-	49, // 62: keelson.v1.Order.undo_until:type_name -> google.protobuf.Timestamp
-	43, // 63: keelson.v1.ListOrdersResponse.orders:type_name -> keelson.v1.Order
-	50, // 64: keelson.v1.ListOrdersResponse.read:type_name -> keelson.v1.Read
-	0,  // 65: keelson.v1.MaintenanceService.SetRetention:input_type -> keelson.v1.SetRetentionRequest
-	4,  // 66: keelson.v1.MaintenanceService.SetRollup:input_type -> keelson.v1.SetRollupRequest
-	8,  // 67: keelson.v1.MaintenanceService.SetStripe:input_type -> keelson.v1.SetStripeRequest
-	9,  // 68: keelson.v1.MaintenanceService.TrustCompactors:input_type -> keelson.v1.TrustCompactorsRequest
-	10, // 69: keelson.v1.MaintenanceService.Delete:input_type -> keelson.v1.DeleteRequest
-	12, // 70: keelson.v1.MaintenanceService.ListDeletes:input_type -> keelson.v1.ListDeletesRequest
-	16, // 71: keelson.v1.MaintenanceService.Reopen:input_type -> keelson.v1.ReopenRequest
-	18, // 72: keelson.v1.MaintenanceService.Vouch:input_type -> keelson.v1.VouchRequest
-	19, // 73: keelson.v1.MaintenanceService.DeclareWindow:input_type -> keelson.v1.DeclareWindowRequest
-	21, // 74: keelson.v1.MaintenanceService.DropTable:input_type -> keelson.v1.DropTableRequest
-	24, // 75: keelson.v1.MaintenanceService.Undo:input_type -> keelson.v1.UndoRequest
-	23, // 76: keelson.v1.MaintenanceService.Erase:input_type -> keelson.v1.EraseRequest
-	20, // 77: keelson.v1.MaintenanceService.DropLostFile:input_type -> keelson.v1.DropLostFileRequest
-	6,  // 78: keelson.v1.MaintenanceService.GetReadable:input_type -> keelson.v1.GetReadableRequest
-	29, // 79: keelson.v1.MaintenanceService.ListRuns:input_type -> keelson.v1.ListRunsRequest
-	33, // 80: keelson.v1.MaintenanceService.ListPolicies:input_type -> keelson.v1.ListPoliciesRequest
-	35, // 81: keelson.v1.MaintenanceService.ClearPolicy:input_type -> keelson.v1.PolicyRequest
-	35, // 82: keelson.v1.MaintenanceService.PausePolicy:input_type -> keelson.v1.PolicyRequest
-	35, // 83: keelson.v1.MaintenanceService.ResumePolicy:input_type -> keelson.v1.PolicyRequest
-	38, // 84: keelson.v1.MaintenanceService.ListJobs:input_type -> keelson.v1.ListJobsRequest
-	40, // 85: keelson.v1.MaintenanceService.RetryJob:input_type -> keelson.v1.RetryJobRequest
-	41, // 86: keelson.v1.MaintenanceService.HoldSweep:input_type -> keelson.v1.SweepRequest
-	41, // 87: keelson.v1.MaintenanceService.ReleaseSweep:input_type -> keelson.v1.SweepRequest
-	42, // 88: keelson.v1.MaintenanceService.ConfirmClock:input_type -> keelson.v1.ConfirmClockRequest
-	44, // 89: keelson.v1.MaintenanceService.ListOrders:input_type -> keelson.v1.ListOrdersRequest
-	1,  // 90: keelson.v1.MaintenanceService.SetRetention:output_type -> keelson.v1.SetRetentionResponse
-	5,  // 91: keelson.v1.MaintenanceService.SetRollup:output_type -> keelson.v1.SetRollupResponse
-	36, // 92: keelson.v1.MaintenanceService.SetStripe:output_type -> keelson.v1.OrderResponse
-	36, // 93: keelson.v1.MaintenanceService.TrustCompactors:output_type -> keelson.v1.OrderResponse
-	11, // 94: keelson.v1.MaintenanceService.Delete:output_type -> keelson.v1.DeleteResponse
-	13, // 95: keelson.v1.MaintenanceService.ListDeletes:output_type -> keelson.v1.ListDeletesResponse
-	17, // 96: keelson.v1.MaintenanceService.Reopen:output_type -> keelson.v1.ReopenResponse
-	36, // 97: keelson.v1.MaintenanceService.Vouch:output_type -> keelson.v1.OrderResponse
-	36, // 98: keelson.v1.MaintenanceService.DeclareWindow:output_type -> keelson.v1.OrderResponse
-	22, // 99: keelson.v1.MaintenanceService.DropTable:output_type -> keelson.v1.DropTableResponse
-	25, // 100: keelson.v1.MaintenanceService.Undo:output_type -> keelson.v1.UndoResponse
-	36, // 101: keelson.v1.MaintenanceService.Erase:output_type -> keelson.v1.OrderResponse
-	36, // 102: keelson.v1.MaintenanceService.DropLostFile:output_type -> keelson.v1.OrderResponse
-	7,  // 103: keelson.v1.MaintenanceService.GetReadable:output_type -> keelson.v1.GetReadableResponse
-	30, // 104: keelson.v1.MaintenanceService.ListRuns:output_type -> keelson.v1.ListRunsResponse
-	34, // 105: keelson.v1.MaintenanceService.ListPolicies:output_type -> keelson.v1.ListPoliciesResponse
-	36, // 106: keelson.v1.MaintenanceService.ClearPolicy:output_type -> keelson.v1.OrderResponse
-	36, // 107: keelson.v1.MaintenanceService.PausePolicy:output_type -> keelson.v1.OrderResponse
-	36, // 108: keelson.v1.MaintenanceService.ResumePolicy:output_type -> keelson.v1.OrderResponse
-	39, // 109: keelson.v1.MaintenanceService.ListJobs:output_type -> keelson.v1.ListJobsResponse
-	36, // 110: keelson.v1.MaintenanceService.RetryJob:output_type -> keelson.v1.OrderResponse
-	36, // 111: keelson.v1.MaintenanceService.HoldSweep:output_type -> keelson.v1.OrderResponse
-	36, // 112: keelson.v1.MaintenanceService.ReleaseSweep:output_type -> keelson.v1.OrderResponse
-	36, // 113: keelson.v1.MaintenanceService.ConfirmClock:output_type -> keelson.v1.OrderResponse
-	45, // 114: keelson.v1.MaintenanceService.ListOrders:output_type -> keelson.v1.ListOrdersResponse
-	90, // [90:115] is the sub-list for method output_type
-	65, // [65:90] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	49, // 33: keelson.v1.Run.window_start:type_name -> google.protobuf.Timestamp
+	49, // 34: keelson.v1.Run.window_end:type_name -> google.protobuf.Timestamp
+	49, // 35: keelson.v1.Run.landed:type_name -> google.protobuf.Timestamp
+	52, // 36: keelson.v1.Run.striping:type_name -> keelson.v1.Striping
+	28, // 37: keelson.v1.ListRunsResponse.runs:type_name -> keelson.v1.Run
+	50, // 38: keelson.v1.ListRunsResponse.read:type_name -> keelson.v1.Read
+	48, // 39: keelson.v1.Policy.keep:type_name -> google.protobuf.Duration
+	48, // 40: keelson.v1.Policy.window:type_name -> google.protobuf.Duration
+	48, // 41: keelson.v1.Policy.delay:type_name -> google.protobuf.Duration
+	48, // 42: keelson.v1.Policy.late:type_name -> google.protobuf.Duration
+	49, // 43: keelson.v1.Policy.from:type_name -> google.protobuf.Timestamp
+	49, // 44: keelson.v1.Policy.whole_until:type_name -> google.protobuf.Timestamp
+	48, // 45: keelson.v1.Policy.idle:type_name -> google.protobuf.Duration
+	31, // 46: keelson.v1.ListPoliciesResponse.policies:type_name -> keelson.v1.Policy
+	50, // 47: keelson.v1.ListPoliciesResponse.read:type_name -> keelson.v1.Read
+	32, // 48: keelson.v1.ListPoliciesResponse.stripes:type_name -> keelson.v1.Stripe
+	47, // 49: keelson.v1.ListPoliciesResponse.origins:type_name -> keelson.v1.ListPoliciesResponse.OriginsEntry
+	49, // 50: keelson.v1.Job.min_time:type_name -> google.protobuf.Timestamp
+	49, // 51: keelson.v1.Job.max_time:type_name -> google.protobuf.Timestamp
+	49, // 52: keelson.v1.Job.since:type_name -> google.protobuf.Timestamp
+	49, // 53: keelson.v1.Job.next_attempt:type_name -> google.protobuf.Timestamp
+	48, // 54: keelson.v1.Job.idle:type_name -> google.protobuf.Duration
+	37, // 55: keelson.v1.ListJobsResponse.jobs:type_name -> keelson.v1.Job
+	48, // 56: keelson.v1.ListJobsResponse.collection_late:type_name -> google.protobuf.Duration
+	48, // 57: keelson.v1.ListJobsResponse.clock_behind:type_name -> google.protobuf.Duration
+	50, // 58: keelson.v1.ListJobsResponse.read:type_name -> keelson.v1.Read
+	49, // 59: keelson.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
+	49, // 60: keelson.v1.Order.time:type_name -> google.protobuf.Timestamp
+	49, // 61: keelson.v1.Order.undo_until:type_name -> google.protobuf.Timestamp
+	43, // 62: keelson.v1.ListOrdersResponse.orders:type_name -> keelson.v1.Order
+	50, // 63: keelson.v1.ListOrdersResponse.read:type_name -> keelson.v1.Read
+	0,  // 64: keelson.v1.MaintenanceService.SetRetention:input_type -> keelson.v1.SetRetentionRequest
+	4,  // 65: keelson.v1.MaintenanceService.SetRollup:input_type -> keelson.v1.SetRollupRequest
+	8,  // 66: keelson.v1.MaintenanceService.SetStripe:input_type -> keelson.v1.SetStripeRequest
+	9,  // 67: keelson.v1.MaintenanceService.TrustCompactors:input_type -> keelson.v1.TrustCompactorsRequest
+	10, // 68: keelson.v1.MaintenanceService.Delete:input_type -> keelson.v1.DeleteRequest
+	12, // 69: keelson.v1.MaintenanceService.ListDeletes:input_type -> keelson.v1.ListDeletesRequest
+	16, // 70: keelson.v1.MaintenanceService.Reopen:input_type -> keelson.v1.ReopenRequest
+	18, // 71: keelson.v1.MaintenanceService.Vouch:input_type -> keelson.v1.VouchRequest
+	19, // 72: keelson.v1.MaintenanceService.DeclareWindow:input_type -> keelson.v1.DeclareWindowRequest
+	21, // 73: keelson.v1.MaintenanceService.DropTable:input_type -> keelson.v1.DropTableRequest
+	24, // 74: keelson.v1.MaintenanceService.Undo:input_type -> keelson.v1.UndoRequest
+	23, // 75: keelson.v1.MaintenanceService.Erase:input_type -> keelson.v1.EraseRequest
+	20, // 76: keelson.v1.MaintenanceService.DropLostFile:input_type -> keelson.v1.DropLostFileRequest
+	6,  // 77: keelson.v1.MaintenanceService.GetReadable:input_type -> keelson.v1.GetReadableRequest
+	29, // 78: keelson.v1.MaintenanceService.ListRuns:input_type -> keelson.v1.ListRunsRequest
+	33, // 79: keelson.v1.MaintenanceService.ListPolicies:input_type -> keelson.v1.ListPoliciesRequest
+	35, // 80: keelson.v1.MaintenanceService.ClearPolicy:input_type -> keelson.v1.PolicyRequest
+	35, // 81: keelson.v1.MaintenanceService.PausePolicy:input_type -> keelson.v1.PolicyRequest
+	35, // 82: keelson.v1.MaintenanceService.ResumePolicy:input_type -> keelson.v1.PolicyRequest
+	38, // 83: keelson.v1.MaintenanceService.ListJobs:input_type -> keelson.v1.ListJobsRequest
+	40, // 84: keelson.v1.MaintenanceService.RetryJob:input_type -> keelson.v1.RetryJobRequest
+	41, // 85: keelson.v1.MaintenanceService.HoldSweep:input_type -> keelson.v1.SweepRequest
+	41, // 86: keelson.v1.MaintenanceService.ReleaseSweep:input_type -> keelson.v1.SweepRequest
+	42, // 87: keelson.v1.MaintenanceService.ConfirmClock:input_type -> keelson.v1.ConfirmClockRequest
+	44, // 88: keelson.v1.MaintenanceService.ListOrders:input_type -> keelson.v1.ListOrdersRequest
+	1,  // 89: keelson.v1.MaintenanceService.SetRetention:output_type -> keelson.v1.SetRetentionResponse
+	5,  // 90: keelson.v1.MaintenanceService.SetRollup:output_type -> keelson.v1.SetRollupResponse
+	36, // 91: keelson.v1.MaintenanceService.SetStripe:output_type -> keelson.v1.OrderResponse
+	36, // 92: keelson.v1.MaintenanceService.TrustCompactors:output_type -> keelson.v1.OrderResponse
+	11, // 93: keelson.v1.MaintenanceService.Delete:output_type -> keelson.v1.DeleteResponse
+	13, // 94: keelson.v1.MaintenanceService.ListDeletes:output_type -> keelson.v1.ListDeletesResponse
+	17, // 95: keelson.v1.MaintenanceService.Reopen:output_type -> keelson.v1.ReopenResponse
+	36, // 96: keelson.v1.MaintenanceService.Vouch:output_type -> keelson.v1.OrderResponse
+	36, // 97: keelson.v1.MaintenanceService.DeclareWindow:output_type -> keelson.v1.OrderResponse
+	22, // 98: keelson.v1.MaintenanceService.DropTable:output_type -> keelson.v1.DropTableResponse
+	25, // 99: keelson.v1.MaintenanceService.Undo:output_type -> keelson.v1.UndoResponse
+	36, // 100: keelson.v1.MaintenanceService.Erase:output_type -> keelson.v1.OrderResponse
+	36, // 101: keelson.v1.MaintenanceService.DropLostFile:output_type -> keelson.v1.OrderResponse
+	7,  // 102: keelson.v1.MaintenanceService.GetReadable:output_type -> keelson.v1.GetReadableResponse
+	30, // 103: keelson.v1.MaintenanceService.ListRuns:output_type -> keelson.v1.ListRunsResponse
+	34, // 104: keelson.v1.MaintenanceService.ListPolicies:output_type -> keelson.v1.ListPoliciesResponse
+	36, // 105: keelson.v1.MaintenanceService.ClearPolicy:output_type -> keelson.v1.OrderResponse
+	36, // 106: keelson.v1.MaintenanceService.PausePolicy:output_type -> keelson.v1.OrderResponse
+	36, // 107: keelson.v1.MaintenanceService.ResumePolicy:output_type -> keelson.v1.OrderResponse
+	39, // 108: keelson.v1.MaintenanceService.ListJobs:output_type -> keelson.v1.ListJobsResponse
+	36, // 109: keelson.v1.MaintenanceService.RetryJob:output_type -> keelson.v1.OrderResponse
+	36, // 110: keelson.v1.MaintenanceService.HoldSweep:output_type -> keelson.v1.OrderResponse
+	36, // 111: keelson.v1.MaintenanceService.ReleaseSweep:output_type -> keelson.v1.OrderResponse
+	36, // 112: keelson.v1.MaintenanceService.ConfirmClock:output_type -> keelson.v1.OrderResponse
+	45, // 113: keelson.v1.MaintenanceService.ListOrders:output_type -> keelson.v1.ListOrdersResponse
+	89, // [89:114] is the sub-list for method output_type
+	64, // [64:89] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_maintenance_proto_init() }

@@ -92,7 +92,7 @@ func TestEachDestructiveCommandIsUndoneAsItSays(t *testing.T) {
 	c.try("history", "--table", "wind").expect(t, 0, "undo "+above)
 }
 
-func TestAnUndoWarnsBeforeItRemovesTheOnlyRecordOfSomePoints(t *testing.T) {
+func TestNoUndoRemovesTheOnlyRecordOfSomePoints(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Writers: 1, Flags: withUndoWindow})
@@ -100,12 +100,15 @@ func TestAnUndoWarnsBeforeItRemovesTheOnlyRecordOfSomePoints(t *testing.T) {
 	c.keelson("policy", "rollup", "wind", "--into", "wind_1h", "--window", "1h")
 	c.awaitCount("wind_1h", "kw", 1)
 	set := regexp.MustCompile(`(?m)^\d+`).FindString(c.keelson("history", "--table", "wind"))
-	if plan := c.keelson("undo", set, "--dry-run"); strings.Contains(plan, "for good") {
-		t.Errorf("an undo that loses no point says:\n%s", plan)
-	}
+	c.keelson("undo", set, "--dry-run")
 	c.keelson("policy", "retention", "wind", "1d", "--erase", "--yes")
 	c.awaitFileCount("wind", 0)
-	c.try("undo", set).expect(t, 1, "wind_1h goes for good, with up to 1 row", "--yes")
+	for _, flag := range []string{"--dry-run", "--yes"} {
+		c.try("undo", set, flag).expect(t, 1, "is the only record", "keelson drop wind_1h")
+	}
+	c.awaitCount("wind_1h", "kw", 1)
+	c.keelson("undo", c.mistake("drop", "wind_1h"), "--yes")
+	c.awaitCount("wind_1h", "kw", 1)
 }
 
 func TestAnUndoNeedsTheAdminRightAndWorksThroughEveryProtocol(t *testing.T) {

@@ -109,9 +109,6 @@ func warnOfLoss(out io.Writer, undo *api.UndoResponse) {
 		if t.Expiring.GetFiles() > 0 {
 			fmt.Fprintf(out, "Warning: %s then keeps %s, so up to %s will expire.\n", printable(t.Table), formatDuration(t.Keep.AsDuration()), count(t.Expiring.Rows, "row"))
 		}
-		if t.Withdrawn.GetFiles() > 0 {
-			fmt.Fprintf(out, "Warning: the rollup %s goes for good, with up to %s whose raw points have expired.\n", printable(t.Table), count(t.Withdrawn.Rows, "row"))
-		}
 	}
 }
 

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"testing/synctest"
 
+	"github.com/tidewell-grid/keelson/internal/lab/history/meaning"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -120,10 +122,14 @@ func (p *player) undo(w words) error {
 	all := p.regrets.indexes
 	indexes := map[string][]uint64{"first": all[:1], "last": all[len(all)-1:], "all": all}[w[0]]
 	before := p.cluster.replica.View()
+	sole, err := p.soleRecords(indexes)
+	if err != nil {
+		return err
+	}
 	var answer struct{ Tables []struct{ Table string } }
-	err := p.node.call("MaintenanceService/Undo", fields{"id": model.NewIDAt(before.Clock().Present()).String(), "indexes": indexes}, &answer)
+	err = p.node.call("MaintenanceService/Undo", fields{"id": model.NewIDAt(before.Clock().Present()).String(), "indexes": indexes}, &answer)
 	switch text := fmt.Sprint(err); {
-	case strings.Contains(text, "later commands depend"), strings.Contains(text, "would be cleared"):
+	case strings.Contains(text, "later commands depend"), strings.Contains(text, "would be cleared"), strings.Contains(text, "only record"):
 		p.note("%s", text)
 		p.Reached[undoIsRefused] = true
 		return errPlayed
@@ -136,12 +142,40 @@ func (p *player) undo(w words) error {
 		if !p.regrets.reached[table.Table] {
 			return fmt.Errorf("the undo has changed %s, which no mistake can reach", table.Table)
 		}
+		if lost := sole[table.Table]; len(lost) > 0 && p.cluster.replica.View().Jobs().Table(table.Table).Rollup == nil {
+			return fmt.Errorf("the undo has destroyed %v, which only %s had", lost, table.Table)
+		}
 		p.noteUndone(before, table.Table, indexes)
 	}
 	if p.regrets.indexes = slices.DeleteFunc(slices.Clone(all), func(index uint64) bool { return slices.Contains(indexes, index) }); len(p.regrets.indexes) > 0 {
 		return nil
 	}
 	return p.endRegrets()
+}
+
+// soleRecords returns, for each rollup that one of some orders has changed, the points that it counts and its source no longer shows.
+// It looks only where the rollup is whole, since elsewhere such a point may have been deleted or overwritten.
+func (p *player) soleRecords(indexes []uint64) (map[string][]meaning.Point, error) {
+	synctest.Wait()
+	work, sole := p.cluster.replica.View().Jobs(), map[string][]meaning.Point{}
+	for _, index := range indexes {
+		into := work.Table(work.Revocable(index).GetInto())
+		if into.Rollup == nil {
+			continue
+		}
+		counted, err := p.lookBy(into.Name, into.Grain)
+		if err != nil {
+			return nil, err
+		}
+		source, err := p.lookBy(into.Rollup.Source, max(1, work.Table(into.Rollup.Source).Grain))
+		if err != nil {
+			return nil, err
+		}
+		sole[into.Name] = slices.DeleteFunc(counted.Points, func(point meaning.Point) bool {
+			return point.Time >= counted.Whole[0].To || slices.Contains(source.Points, point)
+		})
+	}
+	return sole, nil
 }
 
 // checkTooLate demands that a mistake's window has really passed, unless a later retention that is final has superseded it.

@@ -32,6 +32,8 @@ var undoPlants = []struct {
 		edit{"state/tables/veil.go", "keep = max(keep, keepOf(change.Policy))", "keep = min(keep, keepOf(change.Policy))"}},
 	{"a landing replaces the rows behind a shield", `seed \d+: `, byTheModel,
 		edit{"state/tables/shields.go", "if d.Record.Shields && d.Span.Overlaps(span) {", "if false && d.Span.Overlaps(span) {"}},
+	{"an undo destroys a rollup whose points have expired", `has destroyed`, []string{"-run", "^TestUndosThatWouldDestroyRowsAreRefused$", "."},
+		edit{"state/tables/revoke.go", "for _, span := range sole {", "for _, span := range sole[:0] {"}},
 	{"fast clocks shorten the window", `it was final after`, byTheSimulator,
 		edit{"state/tables/revocable.go", "record.Due <= int64(age) &&", "record.At+record.Window <= env.Clock.Wall &&"}},
 }

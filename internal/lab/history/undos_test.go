@@ -93,6 +93,15 @@ func TestUndosThatMustBeDone(t *testing.T) {
 	})
 }
 
+func TestUndosThatWouldDestroyRowsAreRefused(t *testing.T) {
+	need.Long(t)
+	eachKnown(t, "testdata/refused/*.txt", func(t *testing.T, h History) {
+		if result := Play(t, h, Options{}); result.Fault != nil || !result.Reached[undoIsRefused] {
+			t.Errorf("%v, and it reached %v\n%s", result.Fault, result.Reached, strings.Join(result.Trace, "\n"))
+		}
+	})
+}
+
 // These seeds have found mistakes.
 func TestKnownUndos(t *testing.T) { search(t, DrawRegretted, 738, 1) }
 

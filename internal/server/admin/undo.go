@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -37,14 +36,11 @@ func (s Maintenance) Undo(ctx context.Context, req *connect.Request[api.UndoRequ
 			res.Orders = slices.Insert(res.Orders, 0, orderOf(ctx, o))
 		}
 	}
-	refusal := view.Jobs().CheckUndo(indexes) // The log has the first answer to a retry.
-	if refusal == nil {
-		res.Tables, err = s.rehearseUndo(ctx, view, indexes, req.Msg.DryRun)
-	}
+	res.Tables, err = s.rehearseUndo(ctx, view, indexes, req.Msg.DryRun)
 	if req.Msg.DryRun {
-		return respond(res, cmp.Or(refusal, err))
+		return respond(res, err)
 	}
-	res.Index, err = s.order(ctx, req.Msg.Id, order) // It needs no listing, so one that has failed costs only the report.
+	res.Index, err = s.order(ctx, req.Msg.Id, order) // The log judges it, and has the first answer to a retry. A failed rehearsal costs only the report.
 	return respond(res, err)
 }
 
@@ -66,12 +62,15 @@ func (s Maintenance) beforeUndo(ctx context.Context, order *logpb.Order) (*state
 	return view, err
 }
 
-// rehearseUndo counts the files that would expire or be withdrawn, and if asked those that would show more rows, which may be millions.
+// rehearseUndo counts the files that would expire, and if asked those that would show more rows, which may be millions.
 func (s Maintenance) rehearseUndo(ctx context.Context, view *state.View, indexes []uint64, hidden bool) (all []*api.UndoneTable, _ error) {
 	listed, failure := s.node.Fetching(ctx, view, 1)
+	if refusal := view.Jobs().CheckUndo(indexes, listed); refusal != nil {
+		return nil, refusal
+	}
 	isUndone := func(d model.Delete) bool { return slices.Contains(indexes, d.Index) }
 	for _, undoing := range view.Jobs().Rehearse(indexes) {
-		t, table := view.Jobs().Table(undoing.Table), &api.UndoneTable{Table: undoing.Table, Uncovered: &api.FileTotal{}, Expiring: &api.FileTotal{}, Withdrawn: &api.FileTotal{}}
+		t, table := view.Jobs().Table(undoing.Table), &api.UndoneTable{Table: undoing.Table, Uncovered: &api.FileTotal{}, Expiring: &api.FileTotal{}}
 		if hidden && undoing.Hidden != spans.Nowhere {
 			for file := range listed.Files(model.Selection{Table: undoing.Table, Span: undoing.Hidden}) {
 				if slices.ContainsFunc(file.PendingDeletes, isUndone) || undoing.Retention != t.Retention && t.Veils(file.Span) {
@@ -87,25 +86,12 @@ func (s Maintenance) rehearseUndo(ctx context.Context, view *state.View, indexes
 				addTo(table.Expiring, &file)
 			}
 		}
-		if undoing.Unset != 0 {
-			addFrozen(table.Withdrawn, listed, undoing.Table, undoing.Unset)
-		}
 		all = append(all, table)
 	}
 	if err := failure(); err != nil {
 		return nil, err
 	}
 	return all, nil
-}
-
-// addFrozen counts the files that a rollup has made since an index, and could not make again.
-func addFrozen(total *api.FileTotal, view *state.View, rollup string, since uint64) {
-	frozen := spans.TimelineOf(slices.Values(view.Coverage(rollup, model.AllTime()).Frozen))
-	for file := range view.Files(model.Selection{Table: rollup, Span: model.AllTime()}) {
-		if file.Seen() >= since && frozen.Overlaps(file.Span) {
-			addTo(total, &file)
-		}
-	}
 }
 
 func addTo(total *api.FileTotal, file *model.File) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidewell-grid/keelson/internal/hint"
 	"github.com/tidewell-grid/keelson/internal/state/cow"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -31,7 +32,7 @@ func validateUndo(undo *logpb.Undone) error {
 }
 
 // CheckUndo returns the refusal that the log would give an undo of some orders.
-func (v *View) CheckUndo(indexes []uint64) error {
+func (v *View) CheckUndo(indexes []uint64, files jobs.Lister) error {
 	if err := validateUndo(&logpb.Undone{Indexes: indexes}); err != nil {
 		return err
 	}
@@ -44,7 +45,50 @@ func (v *View) CheckUndo(indexes []uint64) error {
 			return err
 		}
 	}
-	return v.refuseFor(v.allObstacles(indexes), indexes)
+	if err := v.refuseFor(v.allObstacles(indexes), indexes); err != nil {
+		return err
+	}
+	for _, index := range indexes {
+		if err := v.checkRemakable(v.Revocable(index), indexes, files); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkRemakable refuses to take back the setting of a new rollup whose rows could not be made again. They would go at once.
+func (v *View) checkRemakable(record *logpb.Revocable, undone []uint64, files jobs.Lister) error {
+	into := v.Table(record.Into)
+	if record.Kind != kindRollup || record.Policy != nil || into.Rollup == nil {
+		return nil
+	}
+	r := into.Rollup
+	sole := slices.Collect(r.windows.FrozenWithin(model.AllTime()))
+	sole = slices.AppendSeq(sole, v.Table(r.Source).veiled.Spans(v.uncountedAfter(record, undone)))
+	for _, span := range sole {
+		span = r.align(span)
+		for file := range files.Files(model.Selection{Table: r.Into, Span: span}) {
+			if part := spans.Clip(file.Span, span); file.Seen() >= record.Index && !into.hides(&file, part) {
+				return model.Refuse(model.Precondition, "rollup %q is the only record of its points at %s, since %q has lost them, and this undo would destroy it. "+
+					"Run `%s` instead, which can itself be undone", r.Into, spans.FormatTime(part.Min), r.Source, hint.Command("drop", r.Into))
+			}
+		}
+	}
+	return nil
+}
+
+// uncountedAfter returns the times of a new rollup's source that its target no longer counts once some orders have been undone.
+// That is all of them, unless the rollup has taken the place of a dropped one which returns.
+func (v *View) uncountedAfter(set *logpb.Revocable, undone []uint64) model.Span {
+	for _, drop := range v.guardsOf(set.Into) {
+		if !dropsRollup(drop) || drop.Table != set.Into || drop.Index > set.Index || !slices.Contains(undone, drop.Index) {
+			continue
+		}
+		if was := beforeOf(drop, drop.Table).Rollup; was.Source == set.Table && !was.Cleared {
+			return spans.Through(spans.Plus(startOf(was.Policy), -1))
+		}
+	}
+	return model.AllTime()
 }
 
 // allObstacles returns what stands in the way of undoing some revocable orders, and in turn what stands in the way of those.
@@ -72,8 +116,6 @@ type Undoing struct {
 	// Retention is the one that it would have, and Hidden a span outside of which the orders hide none of its rows.
 	Retention *logpb.Policy
 	Hidden    model.Span
-	// Unset is the index of the order that has set its rollup, if that is undone. The rows that it has made since then go.
-	Unset uint64
 }
 
 // Rehearse is for an undo that CheckUndo has passed. It returns the tables in order.
@@ -86,8 +128,6 @@ func (v *View) Rehearse(indexes []uint64) (all []Undoing) {
 				undoing.Hidden = spans.Hull(undoing.Hidden, d.Span)
 			}
 			switch record := v.Revocable(index); {
-			case record.Into == name && record.Policy == nil:
-				undoing.Unset = index
 			case record.Table != name:
 			case record.Kind == kindDrop && undoing.Retention == nil:
 				undoing.Retention = beforeOf(record, name).Retention
@@ -228,7 +268,7 @@ func (v *View) refuseFor(obstacles []*logpb.Revocable_Obstacle, undone []uint64)
 // revoke takes some orders back, newest first, and turns its own order into the record of that.
 func (s *State) revoke(order *logpb.Order, env jobs.Env) error {
 	indexes := order.GetRevoke().Indexes
-	if err := s.CheckUndo(indexes); err != nil {
+	if err := s.CheckUndo(indexes, env.Catalog); err != nil {
 		return err
 	}
 	first, names := s.Revocable(indexes[0]), s.tablesOf(indexes)
