@@ -51,7 +51,7 @@ func testsIn(t *testing.T, files []string) (names []string) {
 func playShifted(t *testing.T, names []string, shift uint64) {
 	pattern := "^(" + strings.Join(names, "|") + ")$"
 	run := exec.CommandContext(t.Context(), must(os.Executable()), "-test.run", pattern, "-test.v", "-test.short", "-shift", fmt.Sprint(shift))
-	run.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400")
+	run.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400", "GOMEMLIMIT=1500MiB")
 	output, err := run.CombinedOutput()
 	if err != nil {
 		routine := regexp.MustCompile(`(?m)^ *(=== |--- PASS).*\n`)
