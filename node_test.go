@@ -109,6 +109,8 @@ type member struct {
 	config keelson.Config
 	node   *keelson.Node
 	stop   func()
+	// prepare is called before each run.
+	prepare func(*keelson.Node)
 }
 
 func (m *member) start(t *testing.T) {
@@ -116,18 +118,23 @@ func (m *member) start(t *testing.T) {
 	m.node, err = keelson.Open(t.Context(), m.config)
 	check(err)
 	m.config.Listen = strings.TrimPrefix(m.node.URL(), "https://")
+	m.prepare(m.node)
 	m.stop = run(m.node)
 	t.Cleanup(m.stop)
 }
 
 // startCluster runs three writers and a reader, with TLS, and returns an administrator's client.
 func startCluster(t *testing.T) ([]*member, *client.Client) {
+	return startClusterWith(t, func(*keelson.Node) {})
+}
+
+func startClusterWith(t *testing.T, prepare func(*keelson.Node)) ([]*member, *client.Client) {
 	credentials, location := t.TempDir(), newBucket()
 	check(identity.Init(credentials, nil, time.Hour))
 	var members []*member
 	var urls []string
 	for i, role := range []model.Role{model.Writer, model.Writer, model.Writer, model.Reader} {
-		m := &member{config: keelson.Config{
+		m := &member{prepare: prepare, config: keelson.Config{
 			Name: fmt.Sprintf("%s-%d", role, i+1), Role: role, Listen: "127.0.0.1:0", Dir: newDir(),
 			Bucket: location, S3Endpoint: s3Endpoint, Credentials: filepath.Join(credentials, string(role)),
 		}}

@@ -12,13 +12,13 @@ import (
 // Durability returns what the answer to a command must wait for, given what its caller has asked for. owns tells the
 // files of the node's executor, and is nil if it has none.
 //
-// By default all waits for the archive that needs the bucket anyway: an order, a write of points, and a change or a merge
+// By default all waits for the archive that needs the bucket anyway: an order, a value, a write of points, and a change or a merge
 // of the executor's files. A plain commit does not, so it stays quick, and goes on while the bucket is down.
 func (v *View) Durability(command []byte, asked model.Durability, owns func(model.File) bool) model.Durability {
 	var waits bool
 	if encoded, isChange := cutChange(command); !isChange {
 		var cmd logpb.Command
-		waits = proto.Unmarshal(command, &cmd) == nil && (cmd.GetJobs().GetOrder() != nil || cmd.GetJobs().GetEnd().GetResult() != nil)
+		waits = proto.Unmarshal(command, &cmd) == nil && (cmd.GetJobs().GetOrder() != nil || cmd.GetSetValue() != nil || cmd.GetJobs().GetEnd().GetResult() != nil)
 	} else {
 		var change model.Change
 		if asked == model.DefaultDurability || v.hasStandby() {

@@ -49,6 +49,9 @@ func (v *View) patch(since Watermark, base *View) *logpb.Patch {
 			patch.Ids = append(patch.Ids, &logpb.Patch_Record{Key: append([]byte(nil), id.Key...), Label: id.Label, Value: id.Value})
 		}
 	}
+	if v.values.Changed > since.Index {
+		patch.Values = v.values.PatchFrom(base.values)
+	}
 	if n := len(v.marks); n > 0 && v.marks[n-1].Index > since.Index {
 		patch.Marks, patch.StateHash = v.marks, v.Hash()
 	}
@@ -89,6 +92,11 @@ func (s *State) Patch(to model.Position, patch *logpb.Patch) (err error) {
 		}
 		s.loadScalars(&scalars)
 		s.ids.forget(s.clock)
+	}
+	if delta := patch.GetValues(); delta != nil {
+		if s.values.List, err = cow.PatchList(s.values.List, delta); err != nil {
+			return fmt.Errorf("the values: %w", err)
+		}
 	}
 	if s.jobs, err = s.jobs.Patch(patch.GetJobs()); err != nil {
 		return err

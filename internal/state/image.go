@@ -22,7 +22,7 @@ import (
 func (v *View) Summary() *logpb.Summary {
 	summary := v.scalars()
 	summary.Index, summary.Term, summary.Roster = v.position.Index, v.position.Term, v.roster.Proto()
-	summary.Marks, summary.IdFloor = v.marks, v.idFloor
+	summary.Marks, summary.IdFloor, summary.Values = v.marks, v.idFloor, v.values.List
 	return summary
 }
 
@@ -31,6 +31,7 @@ func (v *View) scalars() *logpb.Summary {
 	return &logpb.Summary{
 		Wall: v.clock.Wall, Now: v.clock.Now, Horizon: v.clock.Horizon, Grace: int64(v.clock.Grace),
 		Settings: v.settings.Proto(), Graces: v.graces.proto(), Extensions: v.extensions.proto(), Age: int64(v.age),
+		ValuesChanged: v.values.Changed,
 	}
 }
 
@@ -38,6 +39,7 @@ func (s *State) loadScalars(summary *logpb.Summary) {
 	s.clock = Clock{summary.GetWall(), summary.GetNow(), summary.GetHorizon(), time.Duration(summary.GetGrace()), summary.GetSettings() != nil}
 	s.settings, s.graces = roster.SettingsFromProto(summary.GetSettings()), gracesFromProto(summary.GetGraces())
 	s.extensions, s.age = extensionsFromProto(summary.GetExtensions()), time.Duration(summary.GetAge())
+	s.values.Changed = summary.GetValuesChanged()
 }
 
 // Maps returns the large parts of the state.
@@ -129,6 +131,7 @@ func load(summary *logpb.Summary, files *catalog.Catalog, ids, voids *packed.Map
 		jobs:     maintenance,
 		marks:    summary.GetMarks(),
 	}
+	s.values.List = summary.GetValues()
 	s.loadScalars(summary)
 	s.hideMarked()
 	if !files.Current().Paged() && s.View().HasStubs() {

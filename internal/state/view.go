@@ -12,6 +12,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/packed"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
+	"github.com/tidewell-grid/keelson/internal/state/values"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -32,6 +33,7 @@ type View struct {
 	// extensions is empty below level 6.
 	extensions extensions
 	age        time.Duration
+	values     values.Set
 	// veils is set if listings hide what the tables have veiled.
 	veils bool
 	// list, if set, takes the place of the catalog's Rows.
@@ -40,7 +42,7 @@ type View struct {
 
 // View returns the present state, in constant time.
 func (s *State) View() *View {
-	return &View{s.position, s.roster, s.clock, s.settings, s.graces, s.catalog.Freeze(), s.ids.records.Freeze(), s.ids.floor, s.voids.Freeze(), s.jobs.Freeze(), s.marks, s.extensions, s.age, false, nil}
+	return &View{s.position, s.roster, s.clock, s.settings, s.graces, s.catalog.Freeze(), s.ids.records.Freeze(), s.ids.floor, s.voids.Freeze(), s.jobs.Freeze(), s.marks, s.extensions, s.age, s.values, false, nil}
 }
 
 // Position returns the place of the last entry applied.

@@ -37,6 +37,7 @@ type Command struct {
 	//	*Command_Mark
 	//	*Command_Raise
 	//	*Command_Reserve
+	//	*Command_SetValue
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -147,6 +148,15 @@ func (x *Command) GetReserve() *Reserve {
 	return nil
 }
 
+func (x *Command) GetSetValue() *SetValue {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetValue); ok {
+			return x.SetValue
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -175,6 +185,10 @@ type Command_Reserve struct {
 	Reserve *Reserve `protobuf:"bytes,10,opt,name=reserve,proto3,oneof"`
 }
 
+type Command_SetValue struct {
+	SetValue *SetValue `protobuf:"bytes,700,opt,name=set_value,json=setValue,proto3,oneof"`
+}
+
 func (*Command_Tick) isCommand_Kind() {}
 
 func (*Command_Roster) isCommand_Kind() {}
@@ -187,6 +201,140 @@ func (*Command_Raise) isCommand_Kind() {}
 
 func (*Command_Reserve) isCommand_Kind() {}
 
+func (*Command_SetValue) isCommand_Kind() {}
+
+// SetValue replaces one of a database's own values, or removes it if the bytes are empty.
+type SetValue struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// The version that the key must have, which is zero for none.
+	IfVersion uint64 `protobuf:"varint,3,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
+	// Unless it is zero, the entry must be of this term.
+	InTerm        uint64 `protobuf:"varint,4,opt,name=in_term,json=inTerm,proto3" json:"in_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetValue) Reset() {
+	*x = SetValue{}
+	mi := &file_keelson_log_v1_command_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetValue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetValue) ProtoMessage() {}
+
+func (x *SetValue) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_command_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetValue.ProtoReflect.Descriptor instead.
+func (*SetValue) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SetValue) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *SetValue) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *SetValue) GetIfVersion() uint64 {
+	if x != nil {
+		return x.IfVersion
+	}
+	return 0
+}
+
+func (x *SetValue) GetInTerm() uint64 {
+	if x != nil {
+		return x.InTerm
+	}
+	return 0
+}
+
+// Value is what a key holds. Its version is the index at which it was set.
+type Value struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Value) Reset() {
+	*x = Value{}
+	mi := &file_keelson_log_v1_command_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Value) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Value) ProtoMessage() {}
+
+func (x *Value) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_command_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Value.ProtoReflect.Descriptor instead.
+func (*Value) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Value) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Value) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *Value) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // Reserve changes nothing. It gives its sender an index that no other has.
 type Reserve struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -196,7 +344,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_keelson_log_v1_command_proto_msgTypes[1]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -208,7 +356,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_command_proto_msgTypes[1]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -221,7 +369,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{1}
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{3}
 }
 
 // Raise finishes an upgrade. It takes no id: a second copy changes nothing.
@@ -234,7 +382,7 @@ type Raise struct {
 
 func (x *Raise) Reset() {
 	*x = Raise{}
-	mi := &file_keelson_log_v1_command_proto_msgTypes[2]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +394,7 @@ func (x *Raise) String() string {
 func (*Raise) ProtoMessage() {}
 
 func (x *Raise) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_command_proto_msgTypes[2]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +407,7 @@ func (x *Raise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raise.ProtoReflect.Descriptor instead.
 func (*Raise) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{2}
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Raise) GetLevel() uint32 {
@@ -294,7 +442,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_keelson_log_v1_command_proto_msgTypes[3]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +454,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_command_proto_msgTypes[3]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +467,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{3}
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Tick) GetWall() int64 {
@@ -395,7 +543,7 @@ type SegmentName struct {
 
 func (x *SegmentName) Reset() {
 	*x = SegmentName{}
-	mi := &file_keelson_log_v1_command_proto_msgTypes[4]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +555,7 @@ func (x *SegmentName) String() string {
 func (*SegmentName) ProtoMessage() {}
 
 func (x *SegmentName) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_command_proto_msgTypes[4]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +568,7 @@ func (x *SegmentName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentName.ProtoReflect.Descriptor instead.
 func (*SegmentName) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{4}
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SegmentName) GetNumber() uint64 {
@@ -448,7 +596,7 @@ type Graces struct {
 
 func (x *Graces) Reset() {
 	*x = Graces{}
-	mi := &file_keelson_log_v1_command_proto_msgTypes[5]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +608,7 @@ func (x *Graces) String() string {
 func (*Graces) ProtoMessage() {}
 
 func (x *Graces) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_command_proto_msgTypes[5]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +621,7 @@ func (x *Graces) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Graces.ProtoReflect.Descriptor instead.
 func (*Graces) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{5}
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Graces) GetTerm() uint64 {
@@ -503,7 +651,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_keelson_log_v1_command_proto_msgTypes[6]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +663,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_command_proto_msgTypes[6]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +676,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{6}
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Mark) GetIndex() uint64 {
@@ -571,14 +719,17 @@ type Summary struct {
 	// From level 6.
 	Extensions []*Extension `protobuf:"bytes,310,rep,name=extensions,proto3" json:"extensions,omitempty"`
 	// From level 7: the elapsed time that the ticks have counted.
-	Age           int64 `protobuf:"varint,490,opt,name=age,proto3" json:"age,omitempty"`
+	Age int64 `protobuf:"varint,490,opt,name=age,proto3" json:"age,omitempty"`
+	// From level 7: the database's own values, and the last index at which one was set or removed.
+	Values        []*Value `protobuf:"bytes,700,rep,name=values,proto3" json:"values,omitempty"`
+	ValuesChanged uint64   `protobuf:"varint,701,opt,name=values_changed,json=valuesChanged,proto3" json:"values_changed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_keelson_log_v1_command_proto_msgTypes[7]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +741,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_command_proto_msgTypes[7]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +754,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{7}
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Summary) GetIndex() uint64 {
@@ -697,6 +848,20 @@ func (x *Summary) GetAge() int64 {
 	return 0
 }
 
+func (x *Summary) GetValues() []*Value {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *Summary) GetValuesChanged() uint64 {
+	if x != nil {
+		return x.ValuesChanged
+	}
+	return 0
+}
+
 // Extension is the time for which an order can still be undone, beyond its grace.
 type Extension struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -708,7 +873,7 @@ type Extension struct {
 
 func (x *Extension) Reset() {
 	*x = Extension{}
-	mi := &file_keelson_log_v1_command_proto_msgTypes[8]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +885,7 @@ func (x *Extension) String() string {
 func (*Extension) ProtoMessage() {}
 
 func (x *Extension) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_command_proto_msgTypes[8]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +898,7 @@ func (x *Extension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extension.ProtoReflect.Descriptor instead.
 func (*Extension) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{8}
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Extension) GetOrder() uint64 {
@@ -760,7 +925,7 @@ type Graces_Countdown struct {
 
 func (x *Graces_Countdown) Reset() {
 	*x = Graces_Countdown{}
-	mi := &file_keelson_log_v1_command_proto_msgTypes[9]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +937,7 @@ func (x *Graces_Countdown) String() string {
 func (*Graces_Countdown) ProtoMessage() {}
 
 func (x *Graces_Countdown) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_command_proto_msgTypes[9]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +950,7 @@ func (x *Graces_Countdown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Graces_Countdown.ProtoReflect.Descriptor instead.
 func (*Graces_Countdown) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{5, 0}
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *Graces_Countdown) GetBefore() int64 {
@@ -806,7 +971,7 @@ var File_keelson_log_v1_command_proto protoreflect.FileDescriptor
 
 const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ckeelson/log/v1/command.proto\x12\x0ekeelson.log.v1\x1a\x19keelson/log/v1/jobs.proto\x1a\x1bkeelson/log/v1/roster.proto\"\xe3\x02\n" +
+	"\x1ckeelson/log/v1/command.proto\x12\x0ekeelson.log.v1\x1a\x19keelson/log/v1/jobs.proto\x1a\x1bkeelson/log/v1/roster.proto\"\x9d\x03\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12*\n" +
@@ -816,8 +981,19 @@ const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\x04mark\x18\b \x01(\v2\x14.keelson.log.v1.MarkH\x00R\x04mark\x12-\n" +
 	"\x05raise\x18\t \x01(\v2\x15.keelson.log.v1.RaiseH\x00R\x05raise\x123\n" +
 	"\areserve\x18\n" +
-	" \x01(\v2\x17.keelson.log.v1.ReserveH\x00R\areserveB\x06\n" +
-	"\x04kind\"\t\n" +
+	" \x01(\v2\x17.keelson.log.v1.ReserveH\x00R\areserve\x128\n" +
+	"\tset_value\x18\xbc\x05 \x01(\v2\x18.keelson.log.v1.SetValueH\x00R\bsetValueB\x06\n" +
+	"\x04kind\"j\n" +
+	"\bSetValue\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +
+	"\n" +
+	"if_version\x18\x03 \x01(\x04R\tifVersion\x12\x17\n" +
+	"\ain_term\x18\x04 \x01(\x04R\x06inTerm\"I\n" +
+	"\x05Value\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\t\n" +
 	"\aReserve\"\x1d\n" +
 	"\x05Raise\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\rR\x05level\"\xd3\x02\n" +
@@ -846,7 +1022,7 @@ const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12&\n" +
 	"\fverdict_hash\x18\x03 \x01(\x06H\x00R\vverdictHash\x88\x01\x01B\x0f\n" +
-	"\r_verdict_hash\"\xb5\x03\n" +
+	"\r_verdict_hash\"\x8d\x04\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12.\n" +
@@ -863,7 +1039,9 @@ const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"extensions\x18\xb6\x02 \x03(\v2\x19.keelson.log.v1.ExtensionR\n" +
 	"extensions\x12\x11\n" +
-	"\x03age\x18\xea\x03 \x01(\x03R\x03age\"5\n" +
+	"\x03age\x18\xea\x03 \x01(\x03R\x03age\x12.\n" +
+	"\x06values\x18\xbc\x05 \x03(\v2\x15.keelson.log.v1.ValueR\x06values\x12&\n" +
+	"\x0evalues_changed\x18\xbd\x05 \x01(\x04R\rvaluesChanged\"5\n" +
 	"\tExtension\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x12\n" +
 	"\x04left\x18\x02 \x01(\x03R\x04leftB7Z5github.com/tidewell-grid/keelson/internal/state/logpbb\x06proto3"
@@ -880,43 +1058,47 @@ func file_keelson_log_v1_command_proto_rawDescGZIP() []byte {
 	return file_keelson_log_v1_command_proto_rawDescData
 }
 
-var file_keelson_log_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_keelson_log_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_keelson_log_v1_command_proto_goTypes = []any{
 	(*Command)(nil),          // 0: keelson.log.v1.Command
-	(*Reserve)(nil),          // 1: keelson.log.v1.Reserve
-	(*Raise)(nil),            // 2: keelson.log.v1.Raise
-	(*Tick)(nil),             // 3: keelson.log.v1.Tick
-	(*SegmentName)(nil),      // 4: keelson.log.v1.SegmentName
-	(*Graces)(nil),           // 5: keelson.log.v1.Graces
-	(*Mark)(nil),             // 6: keelson.log.v1.Mark
-	(*Summary)(nil),          // 7: keelson.log.v1.Summary
-	(*Extension)(nil),        // 8: keelson.log.v1.Extension
-	(*Graces_Countdown)(nil), // 9: keelson.log.v1.Graces.Countdown
-	(*RosterCommand)(nil),    // 10: keelson.log.v1.RosterCommand
-	(*JobsCommand)(nil),      // 11: keelson.log.v1.JobsCommand
-	(*Settings)(nil),         // 12: keelson.log.v1.Settings
-	(*Roster)(nil),           // 13: keelson.log.v1.Roster
+	(*SetValue)(nil),         // 1: keelson.log.v1.SetValue
+	(*Value)(nil),            // 2: keelson.log.v1.Value
+	(*Reserve)(nil),          // 3: keelson.log.v1.Reserve
+	(*Raise)(nil),            // 4: keelson.log.v1.Raise
+	(*Tick)(nil),             // 5: keelson.log.v1.Tick
+	(*SegmentName)(nil),      // 6: keelson.log.v1.SegmentName
+	(*Graces)(nil),           // 7: keelson.log.v1.Graces
+	(*Mark)(nil),             // 8: keelson.log.v1.Mark
+	(*Summary)(nil),          // 9: keelson.log.v1.Summary
+	(*Extension)(nil),        // 10: keelson.log.v1.Extension
+	(*Graces_Countdown)(nil), // 11: keelson.log.v1.Graces.Countdown
+	(*RosterCommand)(nil),    // 12: keelson.log.v1.RosterCommand
+	(*JobsCommand)(nil),      // 13: keelson.log.v1.JobsCommand
+	(*Settings)(nil),         // 14: keelson.log.v1.Settings
+	(*Roster)(nil),           // 15: keelson.log.v1.Roster
 }
 var file_keelson_log_v1_command_proto_depIdxs = []int32{
-	3,  // 0: keelson.log.v1.Command.tick:type_name -> keelson.log.v1.Tick
-	10, // 1: keelson.log.v1.Command.roster:type_name -> keelson.log.v1.RosterCommand
-	11, // 2: keelson.log.v1.Command.jobs:type_name -> keelson.log.v1.JobsCommand
-	6,  // 3: keelson.log.v1.Command.mark:type_name -> keelson.log.v1.Mark
-	2,  // 4: keelson.log.v1.Command.raise:type_name -> keelson.log.v1.Raise
-	1,  // 5: keelson.log.v1.Command.reserve:type_name -> keelson.log.v1.Reserve
-	12, // 6: keelson.log.v1.Tick.settings:type_name -> keelson.log.v1.Settings
-	4,  // 7: keelson.log.v1.Tick.archived:type_name -> keelson.log.v1.SegmentName
-	9,  // 8: keelson.log.v1.Graces.running:type_name -> keelson.log.v1.Graces.Countdown
-	13, // 9: keelson.log.v1.Summary.roster:type_name -> keelson.log.v1.Roster
-	6,  // 10: keelson.log.v1.Summary.marks:type_name -> keelson.log.v1.Mark
-	12, // 11: keelson.log.v1.Summary.settings:type_name -> keelson.log.v1.Settings
-	5,  // 12: keelson.log.v1.Summary.graces:type_name -> keelson.log.v1.Graces
-	8,  // 13: keelson.log.v1.Summary.extensions:type_name -> keelson.log.v1.Extension
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	5,  // 0: keelson.log.v1.Command.tick:type_name -> keelson.log.v1.Tick
+	12, // 1: keelson.log.v1.Command.roster:type_name -> keelson.log.v1.RosterCommand
+	13, // 2: keelson.log.v1.Command.jobs:type_name -> keelson.log.v1.JobsCommand
+	8,  // 3: keelson.log.v1.Command.mark:type_name -> keelson.log.v1.Mark
+	4,  // 4: keelson.log.v1.Command.raise:type_name -> keelson.log.v1.Raise
+	3,  // 5: keelson.log.v1.Command.reserve:type_name -> keelson.log.v1.Reserve
+	1,  // 6: keelson.log.v1.Command.set_value:type_name -> keelson.log.v1.SetValue
+	14, // 7: keelson.log.v1.Tick.settings:type_name -> keelson.log.v1.Settings
+	6,  // 8: keelson.log.v1.Tick.archived:type_name -> keelson.log.v1.SegmentName
+	11, // 9: keelson.log.v1.Graces.running:type_name -> keelson.log.v1.Graces.Countdown
+	15, // 10: keelson.log.v1.Summary.roster:type_name -> keelson.log.v1.Roster
+	8,  // 11: keelson.log.v1.Summary.marks:type_name -> keelson.log.v1.Mark
+	14, // 12: keelson.log.v1.Summary.settings:type_name -> keelson.log.v1.Settings
+	7,  // 13: keelson.log.v1.Summary.graces:type_name -> keelson.log.v1.Graces
+	10, // 14: keelson.log.v1.Summary.extensions:type_name -> keelson.log.v1.Extension
+	2,  // 15: keelson.log.v1.Summary.values:type_name -> keelson.log.v1.Value
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_command_proto_init() }
@@ -933,16 +1115,17 @@ func file_keelson_log_v1_command_proto_init() {
 		(*Command_Mark)(nil),
 		(*Command_Raise)(nil),
 		(*Command_Reserve)(nil),
+		(*Command_SetValue)(nil),
 	}
-	file_keelson_log_v1_command_proto_msgTypes[3].OneofWrappers = []any{}
-	file_keelson_log_v1_command_proto_msgTypes[6].OneofWrappers = []any{}
+	file_keelson_log_v1_command_proto_msgTypes[5].OneofWrappers = []any{}
+	file_keelson_log_v1_command_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_command_proto_rawDesc), len(file_keelson_log_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

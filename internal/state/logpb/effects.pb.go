@@ -198,15 +198,16 @@ func (x *Hidden) GetUntold() bool {
 type Patch struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	CatalogHash uint64                 `protobuf:"fixed64,1,opt,name=catalog_hash,json=catalogHash,proto3" json:"catalog_hash,omitempty"`
-	// Of the Summary without its position, roster, marks and id floor.
+	// Of the Summary without its position, roster, marks, id floor and list of values.
 	Summary *Delta     `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
 	Roster  *Delta     `protobuf:"bytes,3,opt,name=roster,proto3" json:"roster,omitempty"`
 	Jobs    *JobsPatch `protobuf:"bytes,4,opt,name=jobs,proto3" json:"jobs,omitempty"`
 	// The new ids that are so far ahead of the clock that a learner keeps them.
 	Ids []*Patch_Record `protobuf:"bytes,5,rep,name=ids,proto3" json:"ids,omitempty"`
 	// If there is a new mark: all of them, and the hash of the whole state once it is patched.
-	Marks         []*Mark `protobuf:"bytes,6,rep,name=marks,proto3" json:"marks,omitempty"`
-	StateHash     uint64  `protobuf:"fixed64,7,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
+	Marks         []*Mark    `protobuf:"bytes,6,rep,name=marks,proto3" json:"marks,omitempty"`
+	StateHash     uint64     `protobuf:"fixed64,7,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
+	Values        *ListPatch `protobuf:"bytes,700,opt,name=values,proto3" json:"values,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -288,6 +289,13 @@ func (x *Patch) GetStateHash() uint64 {
 		return x.StateHash
 	}
 	return 0
+}
+
+func (x *Patch) GetValues() *ListPatch {
+	if x != nil {
+		return x.Values
+	}
+	return nil
 }
 
 // Delta makes the encoding of a message from that of an earlier one.
@@ -958,7 +966,7 @@ const file_keelson_log_v1_effects_proto_rawDesc = "" +
 	"\x06Output\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x123\n" +
 	"\adeletes\x18\x02 \x03(\v2\x19.keelson.log.v1.RowDeleteR\adeletes\x12.\n" +
-	"\aexpired\x18\x03 \x03(\v2\x14.keelson.log.v1.SpanR\aexpired\"\xfc\x02\n" +
+	"\aexpired\x18\x03 \x03(\v2\x14.keelson.log.v1.SpanR\aexpired\"\xb0\x03\n" +
 	"\x05Patch\x12!\n" +
 	"\fcatalog_hash\x18\x01 \x01(\x06R\vcatalogHash\x12/\n" +
 	"\asummary\x18\x02 \x01(\v2\x15.keelson.log.v1.DeltaR\asummary\x12-\n" +
@@ -967,7 +975,8 @@ const file_keelson_log_v1_effects_proto_rawDesc = "" +
 	"\x03ids\x18\x05 \x03(\v2\x1c.keelson.log.v1.Patch.RecordR\x03ids\x12*\n" +
 	"\x05marks\x18\x06 \x03(\v2\x14.keelson.log.v1.MarkR\x05marks\x12\x1d\n" +
 	"\n" +
-	"state_hash\x18\a \x01(\x06R\tstateHash\x1aF\n" +
+	"state_hash\x18\a \x01(\x06R\tstateHash\x122\n" +
+	"\x06values\x18\xbc\x05 \x01(\v2\x19.keelson.log.v1.ListPatchR\x06values\x1aF\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\fR\x05label\x12\x14\n" +
@@ -1056,24 +1065,25 @@ var file_keelson_log_v1_effects_proto_depIdxs = []int32{
 	4,  // 7: keelson.log.v1.Patch.jobs:type_name -> keelson.log.v1.JobsPatch
 	11, // 8: keelson.log.v1.Patch.ids:type_name -> keelson.log.v1.Patch.Record
 	15, // 9: keelson.log.v1.Patch.marks:type_name -> keelson.log.v1.Mark
-	3,  // 10: keelson.log.v1.JobsPatch.header:type_name -> keelson.log.v1.Delta
-	6,  // 11: keelson.log.v1.JobsPatch.queues:type_name -> keelson.log.v1.QueuePatch
-	7,  // 12: keelson.log.v1.JobsPatch.tables:type_name -> keelson.log.v1.TablePatch
-	9,  // 13: keelson.log.v1.JobsPatch.pruned:type_name -> keelson.log.v1.TableList
-	5,  // 14: keelson.log.v1.JobsPatch.revocables:type_name -> keelson.log.v1.ListPatch
-	5,  // 15: keelson.log.v1.JobsPatch.erasures:type_name -> keelson.log.v1.ListPatch
-	12, // 16: keelson.log.v1.ListPatch.pieces:type_name -> keelson.log.v1.ListPatch.Piece
-	3,  // 17: keelson.log.v1.TablePatch.record:type_name -> keelson.log.v1.Delta
-	8,  // 18: keelson.log.v1.TablePatch.timelines:type_name -> keelson.log.v1.TimelinePatch
-	13, // 19: keelson.log.v1.TimelinePatch.cut:type_name -> keelson.log.v1.Span
-	16, // 20: keelson.log.v1.TimelinePatch.put:type_name -> keelson.log.v1.Stretch
-	14, // 21: keelson.log.v1.Hidden.Output.deletes:type_name -> keelson.log.v1.RowDelete
-	13, // 22: keelson.log.v1.Hidden.Output.expired:type_name -> keelson.log.v1.Span
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	5,  // 10: keelson.log.v1.Patch.values:type_name -> keelson.log.v1.ListPatch
+	3,  // 11: keelson.log.v1.JobsPatch.header:type_name -> keelson.log.v1.Delta
+	6,  // 12: keelson.log.v1.JobsPatch.queues:type_name -> keelson.log.v1.QueuePatch
+	7,  // 13: keelson.log.v1.JobsPatch.tables:type_name -> keelson.log.v1.TablePatch
+	9,  // 14: keelson.log.v1.JobsPatch.pruned:type_name -> keelson.log.v1.TableList
+	5,  // 15: keelson.log.v1.JobsPatch.revocables:type_name -> keelson.log.v1.ListPatch
+	5,  // 16: keelson.log.v1.JobsPatch.erasures:type_name -> keelson.log.v1.ListPatch
+	12, // 17: keelson.log.v1.ListPatch.pieces:type_name -> keelson.log.v1.ListPatch.Piece
+	3,  // 18: keelson.log.v1.TablePatch.record:type_name -> keelson.log.v1.Delta
+	8,  // 19: keelson.log.v1.TablePatch.timelines:type_name -> keelson.log.v1.TimelinePatch
+	13, // 20: keelson.log.v1.TimelinePatch.cut:type_name -> keelson.log.v1.Span
+	16, // 21: keelson.log.v1.TimelinePatch.put:type_name -> keelson.log.v1.Stretch
+	14, // 22: keelson.log.v1.Hidden.Output.deletes:type_name -> keelson.log.v1.RowDelete
+	13, // 23: keelson.log.v1.Hidden.Output.expired:type_name -> keelson.log.v1.Span
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_effects_proto_init() }
