@@ -369,7 +369,9 @@ type SetRollupRequest struct {
 	IfIndex *uint64 `protobuf:"varint,6,opt,name=if_index,json=ifIndex,proto3,oneof" json:"if_index,omitempty"`
 	// The rollup begins with the window that holds this time. Without it, a new rollup takes all that the
 	// table holds, and one that exists keeps its start.
-	From          *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=from,proto3" json:"from,omitempty"`
+	From *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=from,proto3" json:"from,omitempty"`
+	// What to make, for an embedded database's executor, such as SQL. Without it, a rollup that exists keeps its own.
+	Spec          string `protobuf:"bytes,700,opt,name=spec,proto3" json:"spec,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -451,6 +453,13 @@ func (x *SetRollupRequest) GetFrom() *timestamppb.Timestamp {
 		return x.From
 	}
 	return nil
+}
+
+func (x *SetRollupRequest) GetSpec() string {
+	if x != nil {
+		return x.Spec
+	}
+	return ""
 }
 
 type SetRollupResponse struct {
@@ -739,7 +748,9 @@ type DeleteRequest struct {
 	// choice, such a delete is refused.
 	CutWindows string `protobuf:"bytes,8,opt,name=cut_windows,json=cutWindows,proto3" json:"cut_windows,omitempty"`
 	// Makes the order final at once, so that it cannot be undone.
-	Erase         bool `protobuf:"varint,9,opt,name=erase,proto3" json:"erase,omitempty"`
+	Erase bool `protobuf:"varint,9,opt,name=erase,proto3" json:"erase,omitempty"`
+	// Narrows the delete to the rows that an embedded database picks by this text, such as a condition in SQL.
+	Spec          string `protobuf:"bytes,700,opt,name=spec,proto3" json:"spec,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -835,6 +846,13 @@ func (x *DeleteRequest) GetErase() bool {
 		return x.Erase
 	}
 	return false
+}
+
+func (x *DeleteRequest) GetSpec() string {
+	if x != nil {
+		return x.Spec
+	}
+	return ""
 }
 
 type DeleteResponse struct {
@@ -2306,6 +2324,8 @@ type Policy struct {
 	Late *durationpb.Duration `protobuf:"bytes,9,opt,name=late,proto3" json:"late,omitempty"`
 	// Always zero: a write that a rollup could not count is refused.
 	UncountedFiles uint64 `protobuf:"varint,10,opt,name=uncounted_files,json=uncountedFiles,proto3" json:"uncounted_files,omitempty"`
+	// Of a rollup that has one.
+	Spec string `protobuf:"bytes,700,opt,name=spec,proto3" json:"spec,omitempty"`
 	// Of a rollup that begins at a given time.
 	From *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=from,proto3" json:"from,omitempty"`
 	// Of a rollup: its target counts every point before this time that was saved below it.
@@ -2418,6 +2438,13 @@ func (x *Policy) GetUncountedFiles() uint64 {
 		return x.UncountedFiles
 	}
 	return 0
+}
+
+func (x *Policy) GetSpec() string {
+	if x != nil {
+		return x.Spec
+	}
+	return ""
 }
 
 func (x *Policy) GetFrom() *timestamppb.Timestamp {
@@ -3442,7 +3469,7 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x05Match\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12\x16\n" +
-	"\x06fields\x18\x03 \x03(\tR\x06fields\"\x8d\x02\n" +
+	"\x06fields\x18\x03 \x03(\tR\x06fields\"\xa2\x02\n" +
 	"\x10SetRollupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x12\n" +
@@ -3450,7 +3477,8 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x06window\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06window\x12/\n" +
 	"\x05delay\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x05delay\x12\x1e\n" +
 	"\bif_index\x18\x06 \x01(\x04H\x00R\aifIndex\x88\x01\x01\x12.\n" +
-	"\x04from\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x04fromB\v\n" +
+	"\x04from\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12\x13\n" +
+	"\x04spec\x18\xbc\x05 \x01(\tR\x04specB\v\n" +
 	"\t_if_index\")\n" +
 	"\x11SetRollupResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"a\n" +
@@ -3469,7 +3497,7 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x16TrustCompactorsRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x16\n" +
-	"\x06revoke\x18\x03 \x01(\bR\x06revoke\"\x8a\x03\n" +
+	"\x06revoke\x18\x03 \x01(\bR\x06revoke\"\x9f\x03\n" +
 	"\rDeleteRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x125\n" +
@@ -3480,7 +3508,8 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\adry_run\x18\a \x01(\bR\x06dryRun\x12\x1f\n" +
 	"\vcut_windows\x18\b \x01(\tR\n" +
 	"cutWindows\x12\x14\n" +
-	"\x05erase\x18\t \x01(\bR\x05erase\x1a7\n" +
+	"\x05erase\x18\t \x01(\bR\x05erase\x12\x13\n" +
+	"\x04spec\x18\xbc\x05 \x01(\tR\x04spec\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\b\n" +
@@ -3594,7 +3623,7 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x10ListRunsResponse\x12#\n" +
 	"\x04runs\x18\x01 \x03(\v2\x0f.keelson.v1.RunR\x04runs\x12\x1c\n" +
 	"\tforgotten\x18\x02 \x01(\x04R\tforgotten\x12$\n" +
-	"\x04read\x18\x03 \x01(\v2\x10.keelson.v1.ReadR\x04read\"\xc7\x04\n" +
+	"\x04read\x18\x03 \x01(\v2\x10.keelson.v1.ReadR\x04read\"\xdc\x04\n" +
 	"\x06Policy\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12-\n" +
@@ -3606,7 +3635,8 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x05index\x18\b \x01(\x04R\x05index\x12-\n" +
 	"\x04late\x18\t \x01(\v2\x19.google.protobuf.DurationR\x04late\x12'\n" +
 	"\x0funcounted_files\x18\n" +
-	" \x01(\x04R\x0euncountedFiles\x12.\n" +
+	" \x01(\x04R\x0euncountedFiles\x12\x13\n" +
+	"\x04spec\x18\xbc\x05 \x01(\tR\x04spec\x12.\n" +
 	"\x04from\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12;\n" +
 	"\vwhole_until\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"wholeUntil\x12 \n" +

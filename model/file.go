@@ -68,12 +68,12 @@ func (f *File) Seen() uint64 { return cmp.Or(f.AsOf, f.Index) }
 // Hides reports whether a pending delete or an expiry has taken a row from the file. The function
 // returns the value of one of the row's tags, or "" if the row lacks it.
 func (f *File) Hides(time int64, tag func(key string) string) bool {
-	for i := range f.PendingDeletes {
-		if d := &f.PendingDeletes[i]; (d.Shard == nil || *d.Shard == f.Shard) && d.Hides(time, tag) {
-			return true
-		}
-	}
-	return slices.ContainsFunc(f.Expired, func(span Span) bool { return span.Holds(time) })
+	return f.HidesWith(Row{Time: time, Tag: tag})
+}
+
+// HidesWith is Hides for a database whose deletes may have a spec.
+func (f *File) HidesWith(row Row) bool {
+	return row.TakenByAny(f.PendingDeletes, f.Shard) || slices.ContainsFunc(f.Expired, func(span Span) bool { return span.Holds(row.Time) })
 }
 
 // Carries reports whether a row has all of the wanted tags. An empty value asks that a tag be absent.
@@ -102,7 +102,7 @@ type Delete struct {
 
 // Hides reports whether the delete takes a row of a file in its shard. The row is given as to File.Hides.
 func (d *Delete) Hides(time int64, tag func(key string) string) bool {
-	return d.Span.Holds(time) && Carries(d.Tags, tag) && d.Striping.Holds(tag)
+	return d.Span.Holds(time) && Row{Time: time, Tag: tag}.isPickedBy(d)
 }
 
 // Change adds and removes files atomically. Retries of it must keep its ID.

@@ -44,6 +44,8 @@ type Objects interface {
 type RollupTask struct {
 	Table, Into string
 	Window      time.Duration
+	// Spec is that of the rollup, if the executor is a SpecChecker.
+	Spec string
 	// Span holds whole windows, aligned to the Unix epoch.
 	Span Span
 	// Inputs are the files of every shard that overlap Span. They may reach beyond it, and are

@@ -14,7 +14,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tidewell-grid/keelson/model"
@@ -69,9 +68,12 @@ type Draft struct {
 
 // Hides reports whether a delete has taken a row. The function is as in model.File.Hides.
 func (d *Draft) Hides(table, shard string, time int64, tag func(key string) string) bool {
-	return slices.ContainsFunc(d.Deletes[table], func(d model.Delete) bool {
-		return (d.Shard == nil || *d.Shard == shard) && d.Hides(time, tag)
-	})
+	return d.HidesWith(table, shard, model.Row{Time: time, Tag: tag})
+}
+
+// HidesWith is Hides for a database whose deletes may have a spec.
+func (d *Draft) HidesWith(table, shard string, row model.Row) bool {
+	return row.TakenByAny(d.Deletes[table], shard)
 }
 
 // Log is the part of a *keelson.Node that a write uses.

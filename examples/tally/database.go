@@ -32,6 +32,8 @@ func open(ctx context.Context, config keelson.Config) (db *database, err error) 
 		return nil, err
 	}
 	db.node.Handle("GET /tally/{table}", model.ReadRight, http.HandlerFunc(db.serveTotals))
+	db.node.Handle("GET /report", model.ReadRight, http.HandlerFunc(db.serveReport))
+	db.node.WhileLeading(reportPeriod, db.report)
 	add := db.node.ToWriter()
 	if config.Role == model.Writer {
 		add = http.HandlerFunc(db.serveAdd)
@@ -69,7 +71,7 @@ func (db *database) serveAdd(w http.ResponseWriter, r *http.Request) {
 // upload returns the change that adds an event. It cleans nothing up: Keelson's sweep removes an object that is
 // never committed.
 func (db *database) upload(ctx context.Context, draft txn.Draft, table string, e event) (model.Change, error) {
-	if draft.Hides(table, "", e.Time, e.tag) {
+	if draft.HidesWith(table, "", e.row()) {
 		return model.Change{}, nil // A delete has overtaken the write.
 	}
 	output, err := encode([]event{e})
@@ -83,21 +85,25 @@ func (db *database) upload(ctx context.Context, draft txn.Draft, table string, e
 
 // serveTotals answers from the node's own copy of the catalog, and says how stale that may be.
 func (db *database) serveTotals(w http.ResponseWriter, r *http.Request) {
-	selection := model.Selection{Table: r.PathValue("table"), Span: model.AllTime()}
-	listing, err := db.node.List(r.Context(), selection, model.Freshness{Linearizable: r.URL.Query().Has("linearizable")})
-	var events []event
-	if err == nil {
-		events, err = read(r.Context(), db.node.Objects(), listing.Files)
-	}
+	totals, err := db.totals(r.Context(), r.PathValue("table"), model.Freshness{Linearizable: r.URL.Query().Has("linearizable")})
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
+	_ = json.NewEncoder(w).Encode(totals) // fails only if the client has left
+}
+
+func (db *database) totals(ctx context.Context, table string, fresh model.Freshness) (answer, error) {
+	listing, err := db.node.List(ctx, model.Selection{Table: table, Span: model.AllTime()}, fresh)
+	if err != nil {
+		return answer{}, err
+	}
+	events, err := read(ctx, db.node.Objects(), listing.Files)
 	totals := map[string]int64{}
 	for _, e := range events {
 		totals[e.Name] += e.Count
 	}
-	_ = json.NewEncoder(w).Encode(answer{totals, listing.Read}) // fails only if the client has left
+	return answer{totals, listing.Read}, err
 }
 
 type answer struct {

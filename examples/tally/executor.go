@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"path"
 	"time"
 
 	"github.com/tidewell-grid/keelson"
@@ -32,6 +33,15 @@ func (executor) DescribeObject(ctx context.Context, objects model.Objects, key s
 	return model.Description{Span: output.Span, Rows: output.Rows, Meta: output.Meta}, err
 }
 
+// CheckRollupSpec lets a rollup count only the names that match a pattern.
+func (executor) CheckRollupSpec(_, spec string) error {
+	_, err := path.Match(spec, "")
+	return err
+}
+
+// CheckDeleteSpec lets a delete take only those.
+func (e executor) CheckDeleteSpec(table, spec string) error { return e.CheckRollupSpec(table, spec) }
+
 func (executor) Rollup(ctx context.Context, objects model.Objects, task model.RollupTask) (model.Output, error) {
 	events, err := read(ctx, objects, task.Inputs)
 	if err != nil {
@@ -39,7 +49,7 @@ func (executor) Rollup(ctx context.Context, objects model.Objects, task model.Ro
 	}
 	counts := map[event]int64{}
 	for _, e := range events {
-		if task.Span.Holds(e.Time) {
+		if task.Span.Holds(e.Time) && (task.Spec == "" || e.matches(task.Spec)) {
 			start := e.Time - (e.Time-task.Span.Min)%int64(task.Window)
 			counts[event{Time: start, Name: e.Name}] += e.Count
 		}

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"path"
 
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -44,12 +45,20 @@ func read(ctx context.Context, objects model.Objects, files []model.File) (visib
 			return nil, model.Refuse(model.Invalid, "%s holds no events: %v", file.Key, err)
 		}
 		for _, e := range events {
-			if !file.Hides(e.Time, e.tag) {
+			if !file.HidesWith(e.row()) {
 				visible = append(visible, e)
 			}
 		}
 	}
 	return visible, nil
+}
+
+func (e event) row() model.Row { return model.Row{Time: e.Time, Tag: e.tag, Matches: e.matches} }
+
+// matches gives a spec its meaning: a pattern of names, such as login-*. The executor has checked it.
+func (e event) matches(spec string) bool {
+	matched, _ := path.Match(spec, e.Name)
+	return matched
 }
 
 // tag gives an event the one tag by which it can be deleted.

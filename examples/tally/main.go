@@ -5,6 +5,7 @@
 //		-bucket s3://keelson/tally -s3-endpoint http://127.0.0.1:7400
 //	curl -d '{"name": "login", "count": 3}' 127.0.0.1:7501/tally/visits
 //	curl 127.0.0.1:7501/tally/visits
+//	curl 127.0.0.1:7501/report
 //
 // The keelson commands, such as status, policy and delete, work on it as on any cluster.
 package main

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -49,14 +51,7 @@ func TestTallyOnKeelson(t *testing.T) {
 
 	minute := time.Now().Add(-time.Hour).Truncate(time.Minute).UnixNano()
 	for i := range filesPerMerge {
-		body := fmt.Sprintf(`{"time": %d, "name": %q, "count": %d}`, minute+int64(i), []string{"in", "out"}[i%2], i)
-		reply, err := http.Post(nodes[fmt.Sprint("writer-", i%3+1)].node.URL()+"/tally/visits", "", strings.NewReader(body))
-		if err != nil {
-			t.Fatal(err)
-		}
-		if reply.Body.Close(); reply.StatusCode != http.StatusOK {
-			t.Fatal(reply.Status)
-		}
+		add(t, nodes[fmt.Sprint("writer-", i%3+1)].node, event{Time: minute + int64(i), Name: []string{"in", "out"}[i%2], Count: int64(i)})
 	}
 	all, kept := map[string]int64{"in": 12, "out": 16}, map[string]int64{"in": 12}
 	eventually(t, "the compactor merges the files", func() bool { return len(files("visits")) == 1 && holds("visits", all) })
@@ -84,6 +79,78 @@ func TestTallyOnKeelson(t *testing.T) {
 	}
 	eventually(t, "the file is rewritten", func() bool { return files("visits")[0].Rows == filesPerMerge/2 })
 	eventually(t, "the rollup is revised", func() bool { return holds("minutes", kept) && holds("visits", kept) })
+
+	eventually(t, "the leader has saved its report", func() bool {
+		var got answer
+		return get(reader.URL()+"/report", &got) && maps.Equal(got.Totals, kept)
+	})
+}
+
+func TestARollupAndADeleteFollowTheirSpecs(t *testing.T) {
+	endpoint := startBucket(t)
+	var writer *keelson.Node
+	for _, name := range []string{"writer-1", "writer-2", "writer-3"} {
+		writer = startNode(t, name, endpoint).node
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	if err := writer.AwaitReady(ctx); err != nil {
+		t.Fatal(err)
+	}
+	admin := must(client.New(client.Config{URLs: []string{writer.URL()}}))
+	defer admin.Close()
+	holds := func(table string, totals map[string]int64) bool {
+		var got answer
+		return get(writer.URL()+"/tally/"+table+"?linearizable", &got) && maps.Equal(got.Totals, totals)
+	}
+	rollUp := func(spec string) error {
+		_, err := admin.Maintenance.SetRollup(ctx, connect.NewRequest(&api.SetRollupRequest{
+			Id: model.NewID().String(), Table: "visits", Into: "logins", Window: durationpb.New(time.Minute), Spec: spec,
+		}))
+		return err
+	}
+	minute := time.Now().Add(-time.Hour).Truncate(time.Minute).UnixNano()
+	remove := func(spec string) error {
+		_, err := admin.Maintenance.Delete(ctx, connect.NewRequest(&api.DeleteRequest{
+			Id: model.NewID().String(), Table: "visits", Spec: spec, MinTime: api.TimeOf(minute), MaxTime: api.TimeOf(minute + int64(time.Hour)),
+		}))
+		return err
+	}
+	for _, name := range []string{"login-web", "login-bot", "search-bot", "search-web"} {
+		add(t, writer, event{Time: minute, Name: name, Count: 1})
+	}
+
+	for _, order := range []func(string) error{rollUp, remove} {
+		if err := order("["); api.RefusalIn(err) == nil {
+			t.Fatalf("a bad pattern was answered %v", err)
+		}
+	}
+	if err := rollUp("login-*"); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "the rollup lands", func() bool { return holds("logins", map[string]int64{"login-web": 1, "login-bot": 1}) })
+	if err := rollUp("search-*"); api.RefusalIn(err) == nil {
+		t.Fatalf("another spec for the same rows was answered %v", err)
+	}
+	if err := cmp.Or(rollUp(""), remove("*-bot")); err != nil {
+		t.Fatal(err)
+	}
+	kept := map[string]int64{"login-web": 1, "search-web": 1}
+	eventually(t, "the rows have left their files", func() bool {
+		listing, err := admin.List(ctx, model.Selection{Table: "visits"}, model.Freshness{Linearizable: true})
+		return err == nil && len(listing.Files) == len(kept) && holds("visits", kept)
+	})
+	eventually(t, "the rollup is revised by its spec", func() bool { return holds("logins", map[string]int64{"login-web": 1}) })
+}
+
+func add(t *testing.T, node *keelson.Node, e event) {
+	reply, err := http.Post(node.URL()+"/tally/visits", "", bytes.NewReader(must(json.Marshal(e))))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if reply.Body.Close(); reply.StatusCode != http.StatusOK {
+		t.Fatal(reply.Status)
+	}
 }
 
 // startBucket runs `keelson bucket` as a process, and returns its URL.

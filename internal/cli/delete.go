@@ -26,6 +26,7 @@ type deleteCommand struct {
 	spanFlags
 	Shard *string `help:"Only this shard."`
 	tagFlags
+	Spec       string `placeholder:"TEXT" help:"Only the rows that an embedded database picks by this text, such as a condition in SQL."`
 	CutWindows string `enum:"refuse,widen,keep" default:"refuse" help:"If the range takes a part of a rollup's window that cannot be made again: refuse, widen the delete to that whole window of the rollup, or keep the window as it is."`
 	Wait       bool   `help:"Wait until no answer counts the rows. If the delete is final, wait until no live file holds them, and say how many were removed."`
 	guard
@@ -43,7 +44,7 @@ func (c *deleteCommand) Run(ctx context.Context, s *session) error {
 	}
 	from, to, span := c.resolve(&c.retriable)
 	request := func(dryRun bool) *api.DeleteRequest {
-		return &api.DeleteRequest{Id: c.id(), Table: c.Table, Shard: c.Shard, Tags: tags, MinTime: from, MaxTime: to, CutWindows: c.CutWindows, DryRun: dryRun, Erase: c.Erase}
+		return &api.DeleteRequest{Id: c.id(), Table: c.Table, Shard: c.Shard, Tags: tags, Spec: c.Spec, MinTime: from, MaxTime: to, CutWindows: c.CutWindows, DryRun: dryRun, Erase: c.Erase}
 	}
 	matchless := false
 	if ok, err := c.allows(ctx, s, &c.retriable, c.Table, "Deleting "+span, func() (rehearsal, error) {

@@ -72,12 +72,13 @@ type policyRollup struct {
 	Window time.Duration  `required:"" help:"The length of a window, such as 5m."`
 	Delay  *time.Duration `placeholder:"DURATION" help:"How long to wait for late data after a window ends."`
 	From   *moment        `placeholder:"TIME" help:"Begin with the window that holds this time. The default is all that the table holds."`
+	Spec   string         `placeholder:"TEXT" help:"What an embedded database's executor is to make, such as SQL."`
 	policyChange
 }
 
 func (c *policyRollup) Run(ctx context.Context, s *session) error {
 	request := &api.SetRollupRequest{
-		Id: c.id(), Table: c.Table, Into: c.Into, IfIndex: c.IfIndex,
+		Id: c.id(), Table: c.Table, Into: c.Into, IfIndex: c.IfIndex, Spec: c.Spec,
 		Window: durationpb.New(c.Window), Delay: optionalDuration(c.Delay),
 	}
 	if c.From != nil {
@@ -230,6 +231,9 @@ func describeRule(p *api.Policy) string {
 	rule := fmt.Sprintf("every %s into %s, %s after", formatDuration(p.Window.AsDuration()), p.Into, formatDuration(p.Delay.AsDuration()))
 	if p.From != nil {
 		rule += ", from " + formatCell(p.From.AsTime())
+	}
+	if p.Spec != "" {
+		rule += fmt.Sprintf(", by %q", p.Spec)
 	}
 	return rule
 }

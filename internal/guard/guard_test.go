@@ -1,6 +1,8 @@
 package guard
 
 import (
+	"context"
+	"errors"
 	"log/slog"
 	"reflect"
 	"strings"
@@ -59,5 +61,41 @@ func TestTheGuardAddsAndHidesNoInterface(t *testing.T) {
 	}
 	if Executor(nil, nil) != nil {
 		t.Error("no executor has become one")
+	}
+}
+
+type nothingLeft struct{ model.Executor }
+
+func (nothingLeft) Rollup(context.Context, model.Objects, model.RollupTask) (model.Output, error) {
+	return model.Output{}, nil
+}
+
+func (nothingLeft) Rewrite(context.Context, model.Objects, []model.File) (model.Output, error) {
+	return model.Output{}, nil
+}
+
+type withSpecs struct {
+	nothingLeft
+	model.SpecChecker
+}
+
+func TestOnlyAnExecutorThatKnowsOfSpecsIsGivenOne(t *testing.T) {
+	deletes := []model.Delete{{Tags: map[string]string{"a": "b"}}, {Tags: map[string]string{model.SpecTag: "a > 1"}}}
+	files := []model.File{{PendingDeletes: deletes[:1]}, {PendingDeletes: deletes}}
+	for inner, want := range map[model.Executor]error{nothingLeft{}: errNoSpecs, withSpecs{}: nil} {
+		e := Executor(inner, slog.Default())
+		_, rewrite := e.StreamRewrite(t.Context(), nil, model.RewriteTask{Inputs: files}, nil)
+		for name, err := range map[string]error{
+			"a rewrite":               rewrite,
+			"a rollup with a spec":    e.StreamRollup(t.Context(), nil, model.RollupTask{Spec: "sum(a)"}, nil),
+			"a rollup under a delete": e.StreamRollup(t.Context(), nil, model.RollupTask{Inputs: files}, nil),
+		} {
+			if !errors.Is(err, want) {
+				t.Errorf("%s by %T gave %v", name, inner, err)
+			}
+		}
+		if err := e.StreamRollup(t.Context(), nil, model.RollupTask{Inputs: files[:1]}, nil); err != nil {
+			t.Errorf("a rollup with no spec gave %v", err)
+		}
 	}
 }

@@ -36,12 +36,15 @@ func (s Maintenance) Delete(ctx context.Context, req *connect.Request[api.Delete
 		if err != nil {
 			return nil, err
 		}
-		d.Opaque = !s.writersKeepTags(ctx, view, order.Table)
+		d.Opaque = req.Msg.Spec != "" || !s.writersKeepTags(ctx, view, order.Table)
 	}
 	if err := s.fitToCopy(ctx, order); err != nil {
 		return nil, err
 	}
 	if err := s.askForRecord(ctx, req.Msg.Id, order, req.Msg.Erase); err != nil {
+		return nil, err
+	}
+	if err := s.screenSpec(order, req.Msg.Spec); err != nil {
 		return nil, err
 	}
 	if req.Msg.DryRun {
@@ -56,6 +59,14 @@ func (s Maintenance) Delete(ctx context.Context, req *connect.Request[api.Delete
 		res.FrozenRollups = health.KeptBy(view.Jobs(), findErasure(view.Jobs(), index).GetParts())
 	}
 	return connect.NewResponse(res), nil
+}
+
+// screenSpec refuses the spec of a delete unless every node can know of specs, and this one's executor takes it.
+func (s Maintenance) screenSpec(order *logpb.Order, spec string) error {
+	if spec != "" && order.Record == nil {
+		return model.Refuse(model.Precondition, "a spec needs the upgrade to be finished: run `keelson upgrade finish`")
+	}
+	return s.node.CheckSpec(model.SpecChecker.CheckDeleteSpec, order.Table, spec)
 }
 
 // askForRecord gives a delete or a drop the rules of level 7, once the cluster is there. A retry must have the same
@@ -122,8 +133,15 @@ func parseDelete(req *api.DeleteRequest) (*logpb.RowDelete, error) {
 	}
 	id, err := parseIDUnless(req.DryRun, req.Id)
 	d := &logpb.RowDelete{Id: id, MinTime: span.Min, MaxTime: span.Max, Shard: req.Shard, Cut: cut}
-	for _, name := range slices.Sorted(maps.Keys(req.Tags)) {
-		d.Tags = append(d.Tags, &logpb.RowDelete_Tag{Name: name, Value: req.Tags[name]})
+	if _, reserved := req.Tags[model.SpecTag]; reserved {
+		return nil, model.Refuse(model.Invalid, "the tag %q is reserved for a delete's spec", model.SpecTag)
+	}
+	tags := map[string]string{}
+	if maps.Copy(tags, req.Tags); req.Spec != "" {
+		tags[model.SpecTag] = req.Spec
+	}
+	for _, name := range slices.Sorted(maps.Keys(tags)) {
+		d.Tags = append(d.Tags, &logpb.RowDelete_Tag{Name: name, Value: tags[name]})
 	}
 	return d, err
 }

@@ -56,7 +56,7 @@ func (s Maintenance) SetRollup(ctx context.Context, req *connect.Request[api.Set
 }
 
 func parseRollup(req *api.SetRollupRequest) (policy *logpb.Policy, err error) {
-	policy = &logpb.Policy{Kind: jobs.Rollup, Into: req.Into}
+	policy = &logpb.Policy{Kind: jobs.Rollup, Into: req.Into, Spec: req.Spec}
 	if policy.Window, err = parseDuration("window", req.Window); err == nil && req.Delay != nil {
 		policy.Delay, err = parseDuration("delay", req.Delay)
 	}
@@ -70,6 +70,9 @@ func parseRollup(req *api.SetRollupRequest) (policy *logpb.Policy, err error) {
 // screenRollup refuses a rollup for what the log does not judge: that it would leave rows uncounted, or that no writer can read its table.
 func (s Maintenance) screenRollup(ctx context.Context, view *state.View, order *logpb.Order) error {
 	policy := order.GetSet()
+	if err := s.node.CheckSpec(model.SpecChecker.CheckRollupSpec, order.Table, policy.Spec); err != nil {
+		return err
+	}
 	if view.Jobs().Standing(order.Table, policy) != nil {
 		return nil
 	}

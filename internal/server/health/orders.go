@@ -2,6 +2,7 @@ package health
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -80,6 +81,9 @@ func describeRollup(p *logpb.Policy) string {
 	if p.From != nil {
 		text += ", from " + spans.FormatTime(*p.From)
 	}
+	if p.Spec != "" {
+		text += fmt.Sprintf(", spec %q", p.Spec)
+	}
 	return text
 }
 
@@ -103,11 +107,14 @@ func describeDelete(d *logpb.RowDelete, values TagValues) string {
 		terms = append(terms, fmt.Sprintf("shard %q", *d.Shard))
 	}
 	for _, tag := range d.Tags {
-		if values {
-			terms = append(terms, fmt.Sprintf("%q=%q", tag.Name, tag.Value))
-		} else {
-			terms = append(terms, fmt.Sprintf("%q=(withheld)", tag.Name))
+		name, value := strconv.Quote(tag.Name), "(withheld)"
+		if tag.Name == model.SpecTag {
+			name = "spec"
 		}
+		if values {
+			value = strconv.Quote(tag.Value)
+		}
+		terms = append(terms, name+"="+value)
 	}
 	for name, cut := range Cuts {
 		if name != "" && cut == d.Cut {

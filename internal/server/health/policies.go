@@ -56,7 +56,7 @@ func rollupOf(look service.Look, r *tables.Tier, now time.Time) *api.Policy {
 	counted.Min = work.WholeFrom(r, view, view.Clock().Wall)
 	late := work.RollupLate(r, now)
 	policy := &api.Policy{
-		Kind: jobs.KindName(jobs.Rollup), Table: r.Source, Into: r.Into, Paused: r.Paused, Index: r.Index,
+		Kind: jobs.KindName(jobs.Rollup), Table: r.Source, Into: r.Into, Paused: r.Paused, Index: r.Index, Spec: r.Spec,
 		Window: durationpb.New(time.Duration(r.Window)), Delay: durationpb.New(time.Duration(r.Delay)), Late: durationpb.New(late),
 		Idle: durationpb.New(rollupIdle(work, r, late, now)),
 	}

@@ -27,6 +27,8 @@ func validatePolicy(p *logpb.Policy) error {
 		return model.Refuse(model.Invalid, "window must be at least %s", minWindow)
 	case p.Delay < 0:
 		return model.Refuse(model.Invalid, "delay must not be negative")
+	case len(p.Spec) > model.MaxSpecBytes:
+		return model.Refuse(model.Invalid, "the spec has %d bytes; the limit is %d", len(p.Spec), model.MaxSpecBytes)
 	}
 	if err := model.ValidateTable(p.Into); err != nil {
 		return model.Refuse(model.Invalid, "into: %v", err)
@@ -62,9 +64,9 @@ func (v *View) Standing(table string, policy *logpb.Policy) *logpb.Policy {
 	return nil
 }
 
-// continues reports whether a policy goes on with a rollup's record. One that names no start keeps it.
+// continues reports whether a policy goes on with a rollup's record. One that names no start, or no spec, keeps it.
 func continues(r *Tier, table string, p *logpb.Policy) bool {
-	return r != nil && r.Source == table && r.Window == p.Window && (p.From == nil || startOf(p) == startOf(r.Policy))
+	return r != nil && r.Source == table && r.Window == p.Window && (p.From == nil || startOf(p) == startOf(r.Policy)) && (p.Spec == "" || p.Spec == r.Spec)
 }
 
 // planSet gives a policy a new index, which voids its open jobs. It stays paused if it was. The same
@@ -94,7 +96,7 @@ func (v *View) planSet(order *logpb.Order, policy *logpb.Policy, files jobs.List
 		return plan{apply: func(s *State, env jobs.Env) {
 			stamp(s, env)
 			r := s.edit(policy.Into).Rollup
-			policy.From = r.From
+			policy.From, policy.Spec = r.From, r.Spec
 			r.Policy, r.Cleared = policy, false
 		}}, nil
 	}
@@ -127,6 +129,8 @@ func (v *View) checkTarget(table string, policy *logpb.Policy, files jobs.Lister
 	case held && old.Window != policy.Window:
 		return model.Refuse(model.Precondition, "table %q holds windows of %s, which cannot become windows of %s; roll up into a new table, or drop this one first",
 			into, time.Duration(old.Window), time.Duration(policy.Window))
+	case held && policy.Spec != "" && policy.Spec != old.Spec:
+		return model.Refuse(model.Precondition, "table %q holds rows that were made by another spec; roll up into a new table, or drop this one first", into)
 	case held:
 		return model.Refuse(model.Precondition, "table %q already holds rows, so the start of its rollup cannot change; roll up into a new table, or drop this one first", into)
 	}
