@@ -80,6 +80,8 @@ type Report struct {
 	// No rollup is called whole there, nor between the source and Start.
 	Doubted   []Range `json:"doubtedRanges,omitempty"`
 	DoubtsAll bool    `json:"doubted,omitempty"`
+	// Unsynced is the part of Doubted in which writes may be lost that did not wait for the archive.
+	Unsynced []Range `json:"unsynced,omitempty"`
 	// Lapsed says where raw rows return that had expired, perhaps without later points. Only a new rollup is not whole there.
 	Lapsed []Range `json:"lapsed,omitempty"`
 	// Missing are the source's files whose objects have been deleted, or may be being deleted. They are left out.

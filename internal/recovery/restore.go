@@ -134,6 +134,7 @@ func Plan(ctx context.Context, cfg Config, request Request) (*Restore, error) {
 	}
 	r.Writers = watcher.roll.report()
 	r.EveryCommit = r.Lossless && !r.Alive && !r.passedOverLog && r.Reached <= r.Ended.Index && watcher.roll.coversEveryQuorum()
+	r.doubtUnsynced()
 	return r, nil
 }
 

@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"slices"
+
 	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -8,10 +10,10 @@ import (
 // InDoubt returns, for each raw table that is rolled up, the ranges in which an applied restore may have given up
 // points. Its rollups are not called whole there until an operator vouches for them.
 func (r *Restore) InDoubt() (ranges []Range) {
-	if r.Lossless {
-		return nil
-	}
 	work, clock := r.past.source.Jobs(), r.past.source.Clock()
+	if r.Lossless {
+		return slices.DeleteFunc(slices.Clone(r.Doubted), func(rows Range) bool { return len(work.Table(rows.Table).Targets) == 0 })
+	}
 	for _, t := range work.SortedTables() {
 		if t.Rollup != nil || len(t.Targets) == 0 {
 			continue

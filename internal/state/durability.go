@@ -20,10 +20,7 @@ func (v *View) Durability(command []byte, asked model.Durability, owns func(mode
 		var cmd logpb.Command
 		waits = proto.Unmarshal(command, &cmd) == nil && (cmd.GetJobs().GetOrder() != nil || cmd.GetSetValue() != nil || cmd.GetJobs().GetEnd().GetResult() != nil)
 	} else {
-		var change model.Change
-		if asked == model.DefaultDurability || v.hasStandby() {
-			change, _, _ = new(decoder).change(encoded)
-		}
+		change, _, _ := new(decoder).change(encoded)
 		change.Durability = asked
 		waits = v.Waits(change, owns)
 	}
@@ -39,9 +36,17 @@ func (v *View) Waits(change model.Change, owns func(model.File) bool) bool {
 		return true
 	}
 	if change.Durability != model.DefaultDurability {
-		return change.Durability == model.Archived
+		return change.Durability == model.Archived || owns != nil && v.addsUntraced(change, owns)
 	}
 	return change.AsOf != 0 || owns != nil && (slices.ContainsFunc(change.Add, owns) || len(change.Remove) > 0 && v.removes(change, owns))
+}
+
+// addsUntraced reports whether a change adds rows that a rollup is to count, and of whose loss a restore would find no trace.
+// An adoption loses none, since it is confirmed only with its last change.
+func (v *View) addsUntraced(change model.Change, owns func(model.File) bool) bool {
+	return slices.ContainsFunc(change.Add, func(f model.File) bool {
+		return len(v.jobs.Table(f.Table).Targets) > 0 && owns(f) && !model.IsAlias(f.Key) && (!f.IsUnsynced() || v.hasStandby())
+	})
 }
 
 // hasStandby reports whether a promotion may end the cluster while it runs. Only the archive shows that at once, so a write

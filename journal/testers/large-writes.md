@@ -25,7 +25,7 @@ Once a compactor followed a writer of another zone. Three more of its rules brok
 
 ## Seen and left
 
-- After a restore has lost `no_sync` writes, the rollups are still called whole at their times. The restore names their objects.
+- After a restore has lost `no_sync` writes, the rollups are still called whole at their times. The restore names their objects. [That has since been fixed](../bugs/lost-no-sync-writes-leave-rollups-whole.md).
 - The quota is a count from every 5 s or more, so a burst can pass it. One request of 30 MB took the bucket from 33 to 62 MiB, with a quota of 40.
 - A delete with `--erase` of rows that an earlier delete hides says that no row matches, and removes them.
 

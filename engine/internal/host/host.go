@@ -16,6 +16,9 @@ import (
 // EndsLevel is the level from which a rollup keeps first and last values.
 const EndsLevel = 5
 
+// UnsyncedLevel is the level from which a restore reads the marks of model.Unsynced.
+const UnsyncedLevel = 7
+
 // Catalog is the part of a Keelson node that the engine uses.
 type Catalog interface {
 	BeginWrite(*http.Request) *txn.Write

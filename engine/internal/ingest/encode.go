@@ -41,6 +41,8 @@ func filesWithin(tables map[string][]*points.Pile, most int) int {
 type tableObject struct {
 	table, stripeTag string
 	gaps             []model.Span
+	// unsynced is set if its key is to be marked as model.Unsynced.
+	unsynced bool
 	model.Output
 }
 
@@ -111,7 +113,7 @@ func encodeTable(ctx context.Context, table string, piles []*points.Pile, flush 
 			return nil, err
 		}
 		output.Stripes = part.Stripes
-		objects = append(objects, tableObject{table, l.policy.StripeTag, l.gaps(windows, output.Span), output})
+		objects = append(objects, tableObject{table: table, stripeTag: l.policy.StripeTag, gaps: l.gaps(windows, output.Span), Output: output})
 	}
 	return objects, nil
 }

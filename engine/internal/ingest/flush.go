@@ -45,9 +45,6 @@ func (f *flusher) build(ctx context.Context, draft txn.Draft, writes []write) (c
 	if change.Origins, err = f.origins(writes); err != nil {
 		return change, err
 	}
-	if !slices.ContainsFunc(writes, func(w write) bool { return !w.noSync }) {
-		change.Durability = model.Replicated
-	}
 	tables, uploads := standing(draft, writes)
 	change.Schemas = describeColumns(f.catalog, tables)
 	for table, u := range uploads {
@@ -62,6 +59,10 @@ func (f *flusher) build(ctx context.Context, draft txn.Draft, writes []write) (c
 		return change, fmt.Errorf("nothing was written: %w", err)
 	}
 	f.room.noteEncoded(timed, objects)
+	unsynced := f.skipsArchive(writes)
+	for i := range objects {
+		objects[i].unsynced = unsynced
+	}
 	assign(uploads, writes)
 	if leftOut := f.sendAll(ctx, objects, uploads, writes); len(leftOut) > 0 {
 		return change, txn.LeftOut(leftOut)
@@ -69,7 +70,16 @@ func (f *flusher) build(ctx context.Context, draft txn.Draft, writes []write) (c
 	for _, u := range uploads {
 		change.Add = append(change.Add, u.files...)
 	}
+	if unsynced && !slices.ContainsFunc(change.Add, func(file model.File) bool { return !file.IsUnsynced() }) {
+		change.Durability = model.Replicated
+	}
 	return change, nil
+}
+
+// skipsArchive reports whether none of some writes asks to wait for the archive. They wait all the same unless the key
+// of each of their files is marked, since a restore could not tell otherwise where it has lost points.
+func (f *flusher) skipsArchive(writes []write) bool {
+	return f.catalog.Level() >= host.UnsyncedLevel && !slices.ContainsFunc(writes, func(w write) bool { return !w.noSync })
 }
 
 func (f *flusher) encode(ctx context.Context, tables map[string][]*points.Pile, version uint64, origins map[string]string) ([]tableObject, error) {

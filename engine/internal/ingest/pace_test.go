@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -114,6 +115,7 @@ func TestOnlyAWriteThatSaysSoIsAnsweredBeforeItIsArchived(t *testing.T) {
 	const archiveTakes = time.Second
 	synctest.Test(t, func(t *testing.T) {
 		n := onUsualStore(t)
+		n.AtLevel = host.UnsyncedLevel
 		n.OnCommit = func(change model.Change, apply func()) error {
 			if apply(); change.Durability != model.Replicated {
 				time.Sleep(archiveTakes)

@@ -112,6 +112,9 @@ func (u *uploader) send(ctx context.Context, object tableObject) sent {
 	id := model.NewIDAt(u.catalog.Now())
 	file := object.File(id, host.ObjectKey(u.catalog, object.table, id), object.table)
 	file.Striping, file.Gaps = model.Striping{Tag: object.stripeTag, Stripes: object.Stripes}, object.gaps
+	if object.unsynced {
+		file.Key = model.Unsynced{Table: file.Table, Span: file.Span}.Mark(file.Key)
+	}
 	began := time.Now()
 	err := u.objects.Upload(ctx, file.Key, object.Body)
 	if err == nil {

@@ -26,6 +26,8 @@ type batch struct {
 	table  string
 	points []meaning.Point
 	lines  []byte
+	// query follows the path.
+	query string
 
 	status   int
 	reply    []byte
@@ -48,10 +50,10 @@ func (p *player) newBatch(table string, points ...string) *batch {
 // send states no deadline. It repeats a write that is refused for the default one, but only if that has really passed.
 func (b *batch) send(ctx context.Context, n *node) {
 	began := time.Now()
-	b.status, b.reply, b.err = n.post(ctx, "/api/v2/write", "text/plain", b.lines)
+	b.status, b.reply, b.err = n.post(ctx, "/api/v2/write"+b.query, "text/plain", b.lines)
 	b.repeated = time.Since(began) >= txn.Patience && bytes.Contains(b.reply, []byte(txn.ErrNoPlace.Error()))
 	if b.repeated {
-		b.status, b.reply, b.err = n.post(ctx, "/api/v2/write", "text/plain", b.lines)
+		b.status, b.reply, b.err = n.post(ctx, "/api/v2/write"+b.query, "text/plain", b.lines)
 	}
 }
 
