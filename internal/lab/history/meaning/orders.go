@@ -151,8 +151,13 @@ func (m *Model) withdraw(from *table, cause string, picks func(Point) bool, atOn
 // SetRollup adds a rollup, or sets one again. Setting one again ends a clear, and not a pause.
 func (m *Model) SetRollup(into string, r Rollup) error {
 	source, t := m.table(r.Source), m.table(into)
-	if m.forgettable(source) && (r.Window%source.Window != 0 || slices.Contains(m.downward(source), t)) {
+	if m.forgettable(source) && r.Window%source.Window != 0 {
 		m.redefine(source, Rollup{})
+	}
+	for _, link := range m.downward(source) {
+		if m.forgettable(link) && slices.Contains(m.downward(link)[1:], t) && slices.Contains(m.downward(source), t) {
+			m.redefine(link, Rollup{})
+		}
 	}
 	for _, above := range m.upward(t)[1:] {
 		if m.forgettable(above) && above.Window%r.Window != 0 {
