@@ -186,19 +186,23 @@ func (h *history) drop() {
 	}
 }
 
+// mayUndo takes an order back, or else makes it final.
 func (h *history) mayUndo(index uint64) bool {
 	if h.IntN(6) > 0 {
+		_, err := h.Maintenance.Erase(h.t.Context(), connect.NewRequest(&api.EraseRequest{Id: model.NewID().String(), Index: index}))
+		check(h.t, err)
 		return false
 	}
 	_, err := h.Maintenance.Undo(h.t.Context(), connect.NewRequest(&api.UndoRequest{Id: model.NewID().String(), Indexes: []uint64{index}}))
-	return h.took(err, "undo")
+	check(h.t, err)
+	return h.took(nil, "undo")
 }
 
 func (h *history) reopen() {
 	from, until := h.drawRange()
 	span, raw := h.span(from, until), h.heldBy(h.table)
 	_, err := h.Maintenance.Reopen(h.t.Context(), connect.NewRequest(&api.ReopenRequest{
-		Id: model.NewID().String(), Table: h.table, MinTime: api.TimeOf(span.Min), MaxTime: api.TimeOf(span.Max),
+		Id: model.NewID().String(), Table: h.table, MinTime: api.TimeOf(span.Min), MaxTime: api.TimeOf(span.Max), Erase: true,
 	}))
 	if h.took(err, "reopen", from, until) {
 		h.optional |= h.within(from, until) &^ raw
@@ -297,7 +301,7 @@ func (h *history) recount(got client.InfluxResult, held bits, from, until, step 
 func TestEachAnswerOfAHistoryIsARecountOrARefusal(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
-	c, outcomes := startCluster(t), map[string]int{}
+	c, outcomes := startClusterThatUndoes(t), map[string]int{}
 	var histories []*history
 	for seed := range uint64(36) {
 		histories = append(histories, newHistory(&c, seed))
