@@ -60,6 +60,7 @@ var scenes = map[string]func(*stage){
 	"operating/members.md":               func(s *stage) { s.open(); s.addWriters("", ""); s.check(s.WaitReady(s.ctx())) },
 	"operating/bucket-down.md":           func(s *stage) { s.open(); s.Bucket.Kill() },
 	"operating/dashboards.md":            func(s *stage) { s.openUnderTLS(); s.write("wind", newYear) },
+	"operating/scopes.md":                func(s *stage) { s.openUnderTLS() },
 	"operating/bring-your-own-data.md":   func(s *stage) { s.open(); s.upload("old/wind/2026.parquet", s.parquetOf(newYear)) },
 	"operating/zones.md":                 func(s *stage) { s.openInZones("a", "a", "b") },
 	"operating/lost-zone.md":             func(s *stage) { s.openInZones("a", "b", "c", "a", "b"); s.kill("writer-1", "writer-4") },

@@ -304,7 +304,7 @@ func (c *cluster) startNode(t testing.TB, config keelson.Config, s3 http.Handler
 	check(t, err)
 	front := func(planner *query.Service) {
 		planner.PartPoints = cmp.Or(c.partPoints, planner.PartPoints)
-		influx.On(node)(planner)
+		influx.On(scopingNode{node})(planner)
 	}
 	executor, stopped := engine.Attach(node, front), make(chan error)
 	ctx, stop := context.WithCancel(context.Background())

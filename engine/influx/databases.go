@@ -1,6 +1,7 @@
 package influx
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"sync"
@@ -9,14 +10,18 @@ import (
 )
 
 // createdDatabases holds the names of the latest CREATE DATABASE statements on this node. A database begins with its first
-// write, but InfluxDB's shell will not use one that is not listed. It is safe for concurrent use.
+// write, but InfluxDB's shell will not use one that is not listed. A caller with a scope neither sees
+// these names nor adds to them. It is safe for concurrent use.
 type createdDatabases struct {
 	mu    sync.Mutex
 	names []string
 }
 
-func (c *createdDatabases) add(name string) {
+func (c *createdDatabases) add(ctx context.Context, name string) {
 	const most = 64
+	if !model.ScopeOf(ctx).IsZero() {
+		return
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(name) <= model.MaxOriginBytes && !slices.Contains(c.names, name) {
@@ -24,7 +29,10 @@ func (c *createdDatabases) add(name string) {
 	}
 }
 
-func (c *createdDatabases) all() []string {
+func (c *createdDatabases) all(ctx context.Context) []string {
+	if !model.ScopeOf(ctx).IsZero() {
+		return nil
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return slices.Clone(c.names)

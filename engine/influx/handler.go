@@ -24,7 +24,7 @@ import (
 
 // Node is the part of a *keelson.Node that /query uses.
 type Node interface {
-	Handle(pattern string, right model.Right, handler http.Handler)
+	HandleScoped(pattern string, right model.Right, handler http.Handler)
 	Demand(r *http.Request, right model.Right, action string) error
 	Resources() model.Resources
 }
@@ -38,8 +38,8 @@ func On(node Node) engine.FrontEnd {
 			cores: resources.Cores(model.QueryWork), memory: resources.Memory(model.QueryMemory),
 		}
 		// Telegraf sends CREATE DATABASE with a token that cannot read, so the statements decide the right.
-		node.Handle("GET /query", model.AnyRight, compressing(h))
-		node.Handle("POST /query", model.AnyRight, compressing(h))
+		node.HandleScoped("GET /query", model.AnyRight, compressing(h))
+		node.HandleScoped("POST /query", model.AnyRight, compressing(h))
 	}
 }
 
@@ -127,7 +127,7 @@ func (s *session) execute(ctx context.Context, statement influxql.Statement) (er
 			return s.selectRows(ctx, statement.Clone()) // The request may be answered again.
 		}
 	case *influxql.CreateDatabaseStatement:
-		return s.createDatabase(statement)
+		return s.createDatabase(ctx, statement)
 	case *influxql.ShowDatabasesStatement:
 		return s.showDatabases(ctx)
 	case *influxql.ShowRetentionPoliciesStatement:

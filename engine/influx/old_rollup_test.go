@@ -23,7 +23,9 @@ type openNode struct {
 	routes *http.ServeMux
 }
 
-func (n openNode) Handle(pattern string, _ model.Right, h http.Handler) { n.routes.Handle(pattern, h) }
+func (n openNode) HandleScoped(pattern string, _ model.Right, h http.Handler) {
+	n.routes.Handle(pattern, h)
+}
 
 func (openNode) Demand(*http.Request, model.Right, string) error { return nil }
 

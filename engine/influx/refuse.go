@@ -1,6 +1,7 @@
 package influx
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -14,11 +15,11 @@ import (
 
 // createDatabase stores nothing, since a database begins with its first write. It does not pass over a retention
 // in silence, or the caller would believe that old points expire.
-func (h *handler) createDatabase(statement *influxql.CreateDatabaseStatement) error {
+func (h *handler) createDatabase(ctx context.Context, statement *influxql.CreateDatabaseStatement) error {
 	if keep := statement.RetentionPolicyDuration; keep != nil && *keep != 0 {
 		return refuseStatement(&influxql.CreateRetentionPolicyStatement{})
 	}
-	h.created.add(statement.Name)
+	h.created.add(ctx, statement.Name)
 	return nil
 }
 

@@ -67,7 +67,7 @@ func (s *session) showDatabases(ctx context.Context) error {
 	if s.database != "" || len(rows) == 0 {
 		rows[[2]string{cmp.Or(s.database, defaultDatabase)}] = true
 	}
-	for _, name := range s.created.all() {
+	for _, name := range s.created.all(ctx) {
 		rows[[2]string{name}] = true
 	}
 	return s.showOne("databases", "name", rows, page{})

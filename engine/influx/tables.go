@@ -50,7 +50,7 @@ func (s *session) rawTable(table string) string {
 	}
 }
 
-// storedTables returns, in order, the tables that have a file, apart from those that a drop has hidden.
+// storedTables returns, in order, the tables that have a file, apart from those that a drop has hidden, or that have no row for the caller.
 func (s *session) storedTables(ctx context.Context) (stored []string, _ error) {
 	tables, err := s.snapshot.State().Tables(ctx)
 	if err != nil {
@@ -61,7 +61,14 @@ func (s *session) storedTables(ctx context.Context) (stored []string, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		if !emptied {
+		if emptied {
+			continue
+		}
+		inScope, err := s.names.InScope(ctx, s.snapshot, table)
+		if err != nil {
+			return nil, err
+		}
+		if inScope {
 			stored = append(stored, table)
 		}
 	}
@@ -144,6 +151,9 @@ func (s *session) tablesOf(ctx context.Context, m *influxql.Measurement, asked p
 		return nil, nil
 	}
 	if found := s.placeOf(m.Name, asked.database); !asked.matches(found) {
+		if inScope, err := s.names.InScope(ctx, s.snapshot, m.Name); !inScope {
+			return nil, err
+		}
 		return nil, model.Refuse(model.Invalid, "measurement %q is not in database %.255q with retention policy %.255q: it was written to database %q with retention policy %q",
 			m.Name, cmp.Or(asked.database, found.database), cmp.Or(asked.retentionPolicy, found.retentionPolicy), cmp.Or(found.database, asked.database), found.retentionPolicy)
 	}

@@ -76,14 +76,23 @@ func (g grant) holder() identity.Holder {
 	return holder
 }
 
-type issueToken struct{ grant }
+type issueToken struct {
+	grant
+	scopeFlags
+}
 
 func (c *issueToken) Run(issue *issueCommand, console *Console) error {
+	scope, err := c.scope()
+	if err != nil {
+		return err
+	}
+	holder := c.holder()
+	holder.Scope = scope
 	authority, err := identity.OpenAuthority(issue.Authority)
 	if err != nil {
 		return err
 	}
-	token, err := authority.Token(c.holder(), issue.ValidFor)
+	token, err := authority.Token(holder, issue.ValidFor)
 	if err != nil {
 		return err
 	}

@@ -98,14 +98,23 @@ func New(cfg Config) *Server {
 	return s
 }
 
-// Handle serves pattern to callers that have the right. Call it before Serve.
+// Handle serves pattern to callers that have the right, and no scope. Call it before Serve.
 func (s *Server) Handle(pattern string, right model.Right, handler http.Handler) {
+	s.handle(pattern, right, s.guard, handler)
+}
+
+// HandleScoped is Handle for a handler that keeps to its caller's scope.
+func (s *Server) HandleScoped(pattern string, right model.Right, handler http.Handler) {
+	s.handle(pattern, right, s.guard.AdmittingScopes(), handler)
+}
+
+func (s *Server) handle(pattern string, right model.Right, guard access.Guard, handler http.Handler) {
 	needed := func(*http.Request) model.Right { return right }
 	if name, ok := admit.ServiceAt(pattern); ok {
 		s.services = append(s.services, name)
 		handler = s.gate.GuardRPC(needed, handler)
 	}
-	handler = s.authorize(needed, relay.AwaitStart(s.node, handler))
+	handler = s.authorize(guard, needed, relay.AwaitStart(s.node, handler))
 	s.mux.Handle(pattern, promhttp.InstrumentHandlerDuration(s.served.MustCurryWith(prometheus.Labels{"route": pattern}), handler))
 }
 
@@ -120,10 +129,10 @@ func (s *Server) handleService(path string, handler http.Handler) {
 	if s.relay != nil {
 		handler = s.relay.NameWriters(handler)
 	}
-	s.mux.Handle(path, s.authorize(access.RightOfMethod, s.gate.GuardRPC(access.RightOfMethod, handler)))
+	s.mux.Handle(path, s.authorize(s.guard, access.RightOfMethod, s.gate.GuardRPC(access.RightOfMethod, handler)))
 }
 
 // authorize admits a request once its sender is known to have the right.
-func (s *Server) authorize(right func(*http.Request) model.Right, next http.Handler) http.Handler {
-	return s.guard.Authorize(right, s.renewConnections(s.gate.Track(right, next)))
+func (s *Server) authorize(guard access.Guard, right func(*http.Request) model.Right, next http.Handler) http.Handler {
+	return guard.Authorize(right, s.renewConnections(s.gate.Track(right, next)))
 }

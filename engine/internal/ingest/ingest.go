@@ -115,7 +115,9 @@ type text interface {
 // they passed the door, and that must cost only the lines which it turns away.
 func (in *Service) saveLines(client context.Context, lines text, o options) error {
 	parser, read := points.Parser{Precision: o.precision, Version1: o.version1}, time.Now()
-	parser.Door = func(table string) func(int64) error { return doorOf(table, in.catalog.Policy(table), o) }
+	scope := model.ScopeOf(client)
+	parser.Required = scope.Tags
+	parser.Door = func(table string) func(int64) error { return in.doorWithin(scope, table, o) }
 	var refusal error
 	for tried, current := -1, false; ; {
 		batch, err := in.readStamped(client, lines, &parser, read)

@@ -39,3 +39,6 @@ func (o origin) agrees(other origin) bool {
 	a, b := string(min(o, other)), string(max(o, other))
 	return a == "" || a == b || strings.HasPrefix(b, a+"&")
 }
+
+// admits reports whether a table of this origin takes a write of another.
+func (o origin) admits(write origin) bool { return o.agrees(write) && (write != "" || !o.isBucket()) }

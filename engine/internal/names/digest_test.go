@@ -71,7 +71,7 @@ func TestADigestSparesReadsAndChangesNoAnswer(t *testing.T) {
 			if want = slices.Compact(slices.Sorted(slices.Values(want))); err != nil || !slices.Equal(got, want) {
 				t.Fatalf("seed %d: %v has %v, want %v: %v", seed, span, got, want, err)
 			}
-			return len(index.current.Load().tables["m"].files)
+			return len(index.current.Load().byScope[""].tables["m"].files)
 		}
 		hide := func(turbine string, span model.Span) {
 			for i := range n.Files {

@@ -32,12 +32,29 @@ type Index struct {
 
 // cache holds what each file has, whatever is hidden in it. So no delete makes it stale.
 type cache struct {
-	mu      sync.Mutex
-	bytes   int64
-	columns map[model.ID]model.Columns
+	mu    sync.Mutex
+	bytes int64
 	// distinct lets the files that have the same columns share them.
 	distinct map[model.Columns]model.Columns
-	tables   map[string]*tableSeries
+	// byScope is by SeriesKey, since a read shows only the series of its scope.
+	byScope map[string]*contents
+}
+
+// contents is what the files have for one scope.
+type contents struct {
+	columns map[model.ID]model.Columns
+	tables  map[string]*tableSeries
+}
+
+func (c *cache) contentsOf(scope model.Scope) *contents {
+	key := scope.SeriesKey()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.byScope[key] == nil {
+		c.byScope[key] = &contents{columns: map[model.ID]model.Columns{}, tables: map[string]*tableSeries{}}
+		c.bytes += int64(len(key))
+	}
+	return c.byScope[key]
 }
 
 // NewIndex returns an index that knows no file yet.
@@ -49,7 +66,7 @@ func NewIndex(resources model.Resources) *Index {
 }
 
 func (x *Index) clear() {
-	x.current.Store(&cache{columns: map[model.ID]model.Columns{}, distinct: map[model.Columns]model.Columns{}, tables: map[string]*tableSeries{}})
+	x.current.Store(&cache{distinct: map[model.Columns]model.Columns{}, byScope: map[string]*contents{}})
 }
 
 // settle reports the cache's size to the budget, and empties it if that is too much. Nothing else drops the entries of
@@ -68,6 +85,7 @@ func (x *Index) settle() {
 // lookup is one question to the index.
 type lookup struct {
 	*cache
+	*contents
 	index    *Index
 	snapshot *query.Snapshot
 	// charged is how much of the cache the query pays for, once the index has dropped it.
@@ -75,7 +93,8 @@ type lookup struct {
 }
 
 func (x *Index) begin(snapshot *query.Snapshot) *lookup {
-	return &lookup{cache: x.current.Load(), index: x, snapshot: snapshot}
+	c := x.current.Load()
+	return &lookup{cache: c, contents: c.contentsOf(snapshot.Scope()), index: x, snapshot: snapshot}
 }
 
 // account finds the memory for what the lookup has added to its cache.

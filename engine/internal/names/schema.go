@@ -62,6 +62,9 @@ func schemaOf(columns model.Columns) Schema {
 
 // Schema returns every tag and field that a table has within a span, in itself or in its rollups. It may name more.
 func (x *Index) Schema(ctx context.Context, snapshot *query.Snapshot, table string, span model.Span) (Schema, error) {
+	if confinesSeries(snapshot) {
+		return x.scopedSchema(ctx, snapshot, table, span)
+	}
 	schema, err := x.told(ctx, snapshot, table, span)
 	if replicated := snapshot.State().Lineage(table).Schema; replicated != nil {
 		schema.add(replicated.Leaving)
@@ -217,6 +220,9 @@ func (l *lookup) readColumns(ctx context.Context, files []model.File) error {
 	if len(unread) == 0 {
 		return nil
 	}
+	if confinesSeries(l.snapshot) {
+		return l.readScopedColumns(ctx, unread)
+	}
 	ctx, refuse := context.WithCancelCause(ctx)
 	defer refuse(nil)
 	// Files are opened in order, and each before its row groups are asked about.
@@ -243,7 +249,7 @@ func (l *lookup) readColumns(ctx context.Context, files []model.File) error {
 			addColumns(unsure[g.File], g.Names)
 		}
 		if err == nil && l.tellsFloats(unread[g.File]) {
-			addFloatsAmongIntegers(unsure[g.File], g.Columns)
+			addFloatsAmongIntegers(unsure[g.File], g)
 		}
 		return err
 	})
@@ -268,12 +274,15 @@ func countsIntegers(footer *parquetfile.Reader) bool {
 }
 
 // addFloatsAmongIntegers marks the fields whose summaries count points that are neither integers nor strings.
-func addFloatsAmongIntegers(set map[string]bool, columns []points.Column) {
+func addFloatsAmongIntegers(set map[string]bool, g *reading.Group) {
 	floats := map[string]uint64{}
-	for _, c := range columns {
+	for _, c := range g.Columns {
+		if !c.Kind.Summarises() {
+			continue
+		}
 		var counted points.Summary
-		if c.Kind.Summarises() {
-			counted.AddAll(c.Kind, c.Bits)
+		for _, run := range g.Runs {
+			counted.AddAll(c.Kind, c.Bits[c.CellAt(run.From):c.CellAt(run.To)])
 		}
 		floats[c.Field] += counted.Count - counted.Integers - counted.Texts
 	}

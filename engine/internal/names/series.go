@@ -190,14 +190,14 @@ func (s *seriesLookup) fill(ctx context.Context, files []model.File) error {
 	return s.account()
 }
 
-func (c *cache) seriesOf(table string) *tableSeries {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.tables[table] == nil {
-		c.tables[table] = &tableSeries{numbers: map[points.Series]int{}, files: map[model.ID]bitset{}, filling: semaphore.NewWeighted(1)}
-		c.bytes += int64(len(table)) + 4*entryBytes
+func (l *lookup) seriesOf(table string) *tableSeries {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.tables[table] == nil {
+		l.tables[table] = &tableSeries{numbers: map[points.Series]int{}, files: map[model.ID]bitset{}, filling: semaphore.NewWeighted(1)}
+		l.bytes += int64(len(table)) + 4*entryBytes
 	}
-	return c.tables[table]
+	return l.tables[table]
 }
 
 func (s *seriesLookup) unread(files []model.File) (unread []*model.File) {

@@ -16,6 +16,8 @@ type Query struct {
 	Step Step
 	// Points asks for single points, which no rollup has.
 	Points bool
+	// Discreet makes a refusal name only whole windows. The instants at which expired points began and ended may be of series that its caller may not see.
+	Discreet bool
 }
 
 // Leg is a part of a plan. Above the named table its span is of whole windows.

@@ -43,7 +43,7 @@ func TestPlans(t *testing.T) {
 		{from: 100, to: 700, step: Step{Every: 50}, want: "a multiple of 100ns"},
 		{from: 100, to: 700, step: Step{Every: 15}, want: "a multiple of 100ns"},
 	} {
-		legs, err := Plan(Query{between(c.from, c.to)[0], c.step, c.points}, tiers)
+		legs, err := Plan(Query{Span: between(c.from, c.to)[0], Step: c.step, Points: c.points}, tiers)
 		var parts []string
 		for _, leg := range legs {
 			parts = append(parts, fmt.Sprintf("%s %d-%d", leg.Table, leg.Span.Min, leg.Span.Max))

@@ -19,10 +19,11 @@ func (q Query) refuseLacking(lacking spanSet, tiers []Tier) (refusal error) {
 	if endless := lacking.intersect(tiers[0].Endless); len(endless) > 0 {
 		return model.Refuse(Expired, "table %q holds windows %v: %s", tiers[0].Table, endless, noEnds)
 	}
-	last := lacking[len(lacking)-1].Max
+	told := q.disclosed(lacking, tiers)
+	last := told[len(told)-1].Max
 	for i, parts := range sufficient(tiers) {
 		if needed := lacking.intersect(parts); len(needed) > 0 {
-			refusal = &Unfit{error: q.refuseUnfit(needed, tiers[i]), NeedsPoints: q.Points, Grain: tiers[i].Grain, Last: last}
+			refusal = &Unfit{error: q.refuseUnfit(q.disclosed(needed, tiers), tiers[i]), NeedsPoints: q.Points, Grain: tiers[i].Grain, Last: last}
 			lacking = lacking.minus(needed)
 		}
 	}
@@ -36,11 +37,20 @@ func (q Query) refuseLacking(lacking spanSet, tiers []Tier) (refusal error) {
 			both := spansOf(finer.Sole).widened(t.Grain).intersect(t.Sole).intersect(lacking.widened(finer.Grain).widened(t.Grain))
 			if len(both) > 0 {
 				return model.Refuse(model.Precondition, "%v, table %q and the rollup %q may each hold points that the other lacks: "+
-					"leave that time out, or query the rollup by its own name, or drop it", both, finer.Table, t.Table)
+					"leave that time out, or query the rollup by its own name, or drop it", q.disclosed(both, tiers), finer.Table, t.Table)
 			}
 		}
 	}
 	return refusal
+}
+
+// disclosed returns what the caller may be told of some instants that have no answer.
+func (q Query) disclosed(times spanSet, tiers []Tier) spanSet {
+	if !q.Discreet || len(tiers) == 1 {
+		return times
+	}
+	finest := tiers[1]
+	return times.widened(finest.Grain).intersect(spanSet{q.Span})
 }
 
 // Unfit refuses a query that needs single points, or finer windows than are left of them.

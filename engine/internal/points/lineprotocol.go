@@ -31,6 +31,8 @@ type Parser struct {
 	Now time.Time
 	// Door is called when a table is first named. What it returns judges each line, by its time.
 	Door func(table string) func(at int64) error
+	// Required holds the tags that each line must carry. One that lacks any is refused before its table's door sees it.
+	Required map[string]string
 	// SectionDoor, if set, judges the lines of each section of an export.
 	SectionDoor func(Section) error
 	// Widened, if set, is told how many tags and columns a line has added to its table. An error ends the parse.
@@ -253,13 +255,16 @@ func (p *Parser) take(l *line) error {
 	if p.outside != nil {
 		return p.outside
 	}
+	if err := l.checkCarries(p.Required); err != nil {
+		return err
+	}
 	t := p.last
 	if t == nil || t.name != string(l.table) {
 		t = p.tables[string(l.table)]
 	}
 	if t == nil {
 		name := string(l.table)
-		t = &table{name: name, door: p.Door(name), tags: map[string]bool{}, fields: map[string]*field{}}
+		t = &table{name: name, door: p.Door(name), required: p.Required, tags: map[string]bool{}, fields: map[string]*field{}}
 		p.tables[name], t.Expected, p.expected = t, p.expected, 0
 	}
 	p.last = t

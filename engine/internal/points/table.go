@@ -3,10 +3,12 @@ package points
 // table is the part of a request that is for one table.
 type table struct {
 	Pile
-	name   string
-	door   func(at int64) error
-	tags   map[string]bool
-	fields map[string]*field
+	name string
+	door func(at int64) error
+	// required is that of the Parser.
+	required map[string]string
+	tags     map[string]bool
+	fields   map[string]*field
 	// recent holds the fields by their place in the last lines, which the next one mostly repeats.
 	recent   []*field
 	series   []byte

@@ -30,7 +30,9 @@ type templateTag struct {
 	before literal
 	// position is the tag's in the table.
 	position int
-	cache    valueCache
+	// only, unless it is empty, is the one value that fits. No other ever enters the cache.
+	only  string
+	cache valueCache
 	// These are of the present line. The number is zero if the cache lacks the value.
 	key    uint64
 	number int32
@@ -63,7 +65,7 @@ func (t *table) templateOf(l *line) template {
 		return m
 	}
 	for i := range l.tags {
-		m.tags = append(m.tags, templateTag{position: i, cache: newValueCache()})
+		m.tags = append(m.tags, templateTag{position: i, only: t.required[t.Tags[i].Name], cache: newValueCache()})
 	}
 	// The line's tags were sorted. Of two slices of the text, the earlier has the larger capacity.
 	slices.SortFunc(m.tags, func(a, b templateTag) int {
@@ -121,12 +123,16 @@ func (m *template) readTags(text []byte, at int) (end int, fits bool) {
 		at += len(tag.before.text)
 		length, key := keyOf(text[at:])
 		value := text[at : at+length]
-		if tag.number = tag.cache.confirm(tag.cache.find(key).number, value); tag.number == 0 && !isPlainValue(value) {
+		if tag.number = tag.cache.confirm(tag.cache.find(key).number, value); tag.number == 0 && !tag.fits(value) {
 			return 0, false
 		}
 		tag.key, tag.value = key, Run{uint32(at), uint32(at + length)}
 		at += length
 	}
+}
+
+func (t *templateTag) fits(value []byte) bool {
+	return isPlainValue(value) && (t.only == "" || t.only == string(value))
 }
 
 // readKnownTags reads on while the names are short and the cache has the values' exact keys. It makes no call, so

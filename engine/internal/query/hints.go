@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/planner"
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -138,6 +139,9 @@ func (s *Snapshot) aggregateAndNote(ctx context.Context, selector Selector, how 
 	began := time.Now()
 	groups, err := s.aggregate(ctx, selector, how, tiers)
 	if len(groups) > 0 {
+		if len(selector.Tags) == 0 { // A hint has no scope, and is warmed for all series.
+			selector.Tags = reading.Exactly(s.scope.Tags)
+		}
 		h := hintOf(selector, how)
 		h.Alone, h.Asked, h.Spent = len(tiers) == 1, s.service.Now(), time.Since(began)
 		s.service.habits.note(h)

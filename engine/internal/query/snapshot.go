@@ -17,6 +17,7 @@ import (
 type Snapshot struct {
 	service   *Service
 	state     model.State
+	scope     model.Scope
 	freshness model.Freshness
 	taken     time.Time
 	cache     *reading.Access
@@ -53,7 +54,8 @@ func (s *Selector) within(span model.Span) reading.Selection {
 	return reading.Selection{Span: span, Tags: s.Tags, Match: s.Match, Rehearses: s.rehearses, Projection: parquetfile.Projection{Fields: s.fieldsToRead()}}
 }
 
-// Snapshot admits a request, and holds a state that is as fresh as demanded. The caller must close it.
+// Snapshot admits a request, and holds a state that is as fresh as demanded. It is confined to the scope of the context.
+// The caller must close it.
 func (s *Service) Snapshot(ctx context.Context, freshness model.Freshness) (*Snapshot, error) {
 	if !s.admitted.TryAcquire(1) {
 		return nil, model.Refuse(model.Overloaded, "this node already has %d queries", maxQueries)
@@ -63,9 +65,11 @@ func (s *Service) Snapshot(ctx context.Context, freshness model.Freshness) (*Sna
 		s.admitted.Release(1)
 		return nil, err
 	}
+	scope, cache := model.ScopeOf(ctx), s.cache.Access()
+	cache.Confine(scope)
 	return &Snapshot{
-		service: s, state: literalState{state}, freshness: freshness, taken: time.Now(),
-		cache: s.cache.Access(), turn: newShare(1), share: newShare(s.memory.Size() / 4), kept: answerSize{held: s.memory.Empty()},
+		service: s, state: literalState{stateWithin(scope, state)}, scope: scope, freshness: freshness, taken: time.Now(),
+		cache: cache, turn: newShare(1), share: newShare(s.memory.Size() / 4), kept: answerSize{held: s.memory.Empty()},
 	}, nil
 }
 

@@ -19,6 +19,9 @@ type Access struct {
 	cache *Cache
 	// These count what is left of each allowance.
 	ranges, footers, decoded, results atomic.Int64
+	// carried holds the tags of its scope, and scopeKey spells them.
+	carried  map[string]string
+	scopeKey string
 }
 
 // Access begins a query's use.
@@ -119,7 +122,7 @@ func (a *Access) open(ctx context.Context, objects model.Objects, file *model.Fi
 }
 
 // Kept returns the Result of a key if that is at hand, or else nil.
-func (a *Access) Kept(key string) any { return a.cache.get(entryKey{key, part{offset: resultOffset}}) }
+func (a *Access) Kept(key string) any { return a.cache.get(a.resultKey(key)) }
 
 // Result returns the value that is kept under a key, or else computes it from files and keeps it. The key must name all
 // that the value depends on. Nothing is kept under the empty one.
@@ -127,7 +130,7 @@ func Result[T any](ctx context.Context, a *Access, key string, size func(T) int6
 	if key == "" {
 		return compute()
 	}
-	return load(ctx, a.cache, &a.results, entryKey{key, part{offset: resultOffset}}, size, compute)
+	return load(ctx, a.cache, &a.results, a.resultKey(key), size, compute)
 }
 
 // mostWaits keeps queries from failing one after another, each as slowly as the last, while the bucket is down.

@@ -134,6 +134,14 @@ func Blame(file *model.File, err error) error {
 // Each visits the row groups that have a visible row. Visits run side by side, each on a core, up to
 // their call of Group.AwaitTurn, and from there one at a time and in order. None is running when it returns.
 func (r Reader) Each(ctx context.Context, request Request, visit func(*Group) error) error {
+	access, cached := r.Objects.(*Access)
+	if cached {
+		tags, possible := access.narrow(request.Tags)
+		if !possible {
+			return nil
+		}
+		request.Tags = tags
+	}
 	p := pipeline{
 		Request: request, cores: r.Cores, footers: r.Footers, rowGroups: r.RowGroups, objects: r.Objects, partBytes: r.PartBytes,
 		sought: parquetfile.Seek(request.Tags), horizons: horizonsOf(request.Files),
@@ -145,7 +153,7 @@ func (r Reader) Each(ctx context.Context, request Request, visit func(*Group) er
 		}
 		return p.run(ctx, r, done, visit)
 	})
-	if access, cached := r.Objects.(*Access); cached && ctx.Err() == nil {
+	if cached && ctx.Err() == nil {
 		access.forgetUnread(err)
 	}
 	return err

@@ -40,6 +40,8 @@ type Holder struct {
 	Name   string        `json:"name"`
 	Role   model.Role    `json:"-"`
 	Rights []model.Right `json:"rights"`
+	// Scope is zero for all but a token.
+	Scope model.Scope `json:"scope,omitzero"`
 }
 
 // May reports whether the holder has a right. As a client, a node may only read.
@@ -65,7 +67,10 @@ func (h Holder) validate() error {
 			return fmt.Errorf("right %q is none of %v", right, rights)
 		}
 	}
-	return nil
+	if !h.Scope.IsZero() && h.May(model.AdminRight) {
+		return errors.New("the admin right holds for the whole cluster, and can have no scope")
+	}
+	return h.Scope.Validate()
 }
 
 func (h Holder) units() []string {

@@ -134,7 +134,7 @@ func TestTokens(t *testing.T) {
 		{"Bearer " + spliced, "not signed by this cluster"},
 		{"Bearer " + token[:len(token)-4], "damaged"},
 		{"Bearer " + must(newCluster(t).Token(alice, time.Hour)), "not signed by this cluster"},
-		{"Bearer " + strings.Replace(token, "keelson1", "keelson2", 1), "format"},
+		{"Bearer " + strings.Replace(token, "keelson1", "keelson3", 1), "format"},
 		{"Bearer " + must(c.Token(alice, time.Nanosecond)), "expired"},
 	} {
 		_, err := node.Authenticate(bearing(bad[0]))

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/rand"
 	"crypto/sha256"
@@ -8,16 +9,19 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
 )
 
 // A token is "keelson1.CLAIMS.SIGNATURE", signed by the authority. The prefix is the format's
-// version, and it keeps the signed bytes apart from those of any certificate.
+// version, and it keeps the signed bytes apart from those of any certificate. A token with a scope has a
+// version of its own, so that a node which knows no scopes refuses it, and does not pass over the limit.
 const (
-	tokenPrefix   = "keelson1."
-	maxTokenBytes = 1024
+	tokenPrefix       = "keelson1."
+	scopedTokenPrefix = "keelson2."
+	maxTokenBytes     = 4096
 )
 
 var tokenEncoding = base64.RawURLEncoding.Strict()
@@ -40,22 +44,32 @@ func (a *Authority) Token(h Holder, validFor time.Duration) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	signed := tokenPrefix + tokenEncoding.EncodeToString(body)
+	prefix := tokenPrefix
+	if !h.Scope.IsZero() {
+		prefix = scopedTokenPrefix
+	}
+	signed := prefix + tokenEncoding.EncodeToString(body)
 	digest := sha256.Sum256([]byte(signed))
 	signature, err := ecdsa.SignASN1(rand.Reader, a.key, digest[:])
-	return signed + "." + tokenEncoding.EncodeToString(signature), err
+	token := signed + "." + tokenEncoding.EncodeToString(signature)
+	if len(token) > maxTokenBytes {
+		return "", fmt.Errorf("the token would take %d bytes, and the most is %d: name fewer tables, or their common beginning and a *", len(token), maxTokenBytes)
+	}
+	return token, err
 }
 
 // verifyToken returns the claims of a token that one of the authorities signed, expired or not.
 func verifyToken(token string, authorities []*x509.Certificate) (claims, error) {
-	rest, known := strings.CutPrefix(token, tokenPrefix)
+	version, rest, _ := strings.Cut(token, ".")
+	prefix := version + "."
+	known := prefix == tokenPrefix || prefix == scopedTokenPrefix
 	encodedBody, encodedSignature, _ := strings.Cut(rest, ".")
 	if !known || len(token) > maxTokenBytes || strings.ContainsAny(token, "\r\n") { // base64 would skip them
 		return claims{}, errors.New("the token is not in a format that this version knows")
 	}
 	signature, err := tokenEncoding.DecodeString(encodedSignature)
 	signs := func(ca *x509.Certificate) bool {
-		return ca.CheckSignature(x509.ECDSAWithSHA256, []byte(tokenPrefix+encodedBody), signature) == nil
+		return ca.CheckSignature(x509.ECDSAWithSHA256, []byte(prefix+encodedBody), signature) == nil
 	}
 	if err != nil || !slices.ContainsFunc(authorities, signs) {
 		return claims{}, errors.New("the token is damaged, or was not signed by this cluster's authority")
@@ -65,8 +79,10 @@ func verifyToken(token string, authorities []*x509.Certificate) (claims, error) 
 		return claims{}, err
 	}
 	var c claims
-	if err := json.Unmarshal(body, &c); err != nil {
-		return claims{}, err
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields() // It may be a limit.
+	if err := decoder.Decode(&c); err != nil {
+		return claims{}, fmt.Errorf("the token has a claim that this version does not know: %w", err)
 	}
 	return c, c.validate()
 }

@@ -125,6 +125,10 @@ func (n *node) Handle(pattern string, right model.Right, handler http.Handler) {
 	n.server.Handle(pattern, right, handler)
 }
 
+func (n *node) HandleScoped(pattern string, right model.Right, handler http.Handler) {
+	n.server.HandleScoped(pattern, right, handler)
+}
+
 // pipes is a listener with no socket, since fake time stands still while a goroutine waits on one.
 type pipes struct {
 	dialled chan net.Conn

@@ -22,10 +22,16 @@ import (
 var localCaller = identity.Holder{Name: "local", Rights: []model.Right{model.AdminRight}}
 
 // Guard checks the callers of one node.
-type Guard struct{ credentials *identity.Credentials }
+type Guard struct {
+	credentials  *identity.Credentials
+	admitsScopes bool
+}
 
 // NewGuard takes nil on loopback without TLS, where every local program has every right.
-func NewGuard(credentials *identity.Credentials) Guard { return Guard{credentials} }
+func NewGuard(credentials *identity.Credentials) Guard { return Guard{credentials: credentials} }
+
+// AdmittingScopes returns the guard of a route that keeps to its caller's scope. Any other refuses a caller who has one.
+func (g Guard) AdmittingScopes() Guard { return Guard{credentials: g.credentials, admitsScopes: true} }
 
 type callerKey struct{}
 
@@ -103,7 +109,7 @@ func (g Guard) Authorize(right func(*http.Request) model.Right, next http.Handle
 				w.Header().Set("Connection", "close") // or a busy client would never show its renewed certificate
 			}
 		} else {
-			err = demand(holder, right(r), r.URL.EscapedPath())
+			err = g.admit(holder, right(r), r.URL.EscapedPath())
 		}
 		if err != nil {
 			admit.WriteError(w, r, err)
@@ -119,7 +125,7 @@ func (g Guard) Authorize(right func(*http.Request) model.Right, next http.Handle
 			}
 			return model.Refuse(model.Unauthenticated, "%v", err)
 		}}
-		ctx, end := context.WithCancelCause(context.WithValue(r.Context(), callerKey{}, c))
+		ctx, end := context.WithCancelCause(context.WithValue(model.WithScope(r.Context(), holder.Scope), callerKey{}, c))
 		defer end(nil)
 		defer repeat(func() {
 			if err := c.recheck(); err != nil {
@@ -128,6 +134,13 @@ func (g Guard) Authorize(right func(*http.Request) model.Right, next http.Handle
 		})()
 		next.ServeHTTP(w, r.WithContext(ctx))
 	})
+}
+
+func (g Guard) admit(caller identity.Holder, right model.Right, route string) error {
+	if !caller.Scope.IsZero() && !g.admitsScopes {
+		return model.Refuse(model.Denied, "the token of %q has a scope, which %s cannot keep to: use InfluxQL or line protocol", caller.Name, route)
+	}
+	return demand(caller, right, route)
 }
 
 // writePaths take line protocol.

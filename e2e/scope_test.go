@@ -1,0 +1,105 @@
+package e2e_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+
+	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// callWith returns the status and the body of an answer to the holder of a token. It waits while the node is busy.
+func (c cluster) callWith(token, method, address, body string) (status int, answer string) {
+	c.t.Helper()
+	outsider := &http.Client{Transport: &http.Transport{TLSClientConfig: c.outsider(), DisableKeepAlives: true}}
+	c.eventually("the node answers", func(ctx context.Context) error {
+		request, err := http.NewRequestWithContext(ctx, method, address, strings.NewReader(body))
+		c.check(err)
+		request.Header = http.Header{"Authorization": {"Token " + token}, "Content-Type": {"application/json"}, "Keelson-Linearizable": {"true"}}
+		response, err := outsider.Do(request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		text, err := io.ReadAll(response.Body)
+		if status, answer = response.StatusCode, string(text); status >= http.StatusTooManyRequests {
+			return fmt.Errorf("%d %s", status, answer)
+		}
+		return err
+	})
+	return status, answer
+}
+
+func TestATokenWithAScopeIsDeniedAllButPoints(t *testing.T) {
+	need.Long(t)
+	c := start(t, local.Config{Writers: 1, Readers: 1, TLS: true})
+	token := c.issue("token", "acme", "--right", "read,ingest", "--tag", "farm=north")
+	calls := []string{"GET /", "GET /metrics", "GET /debug/pprof/", "POST /grpc.reflection.v1.ServerReflection/ServerReflectionInfo"}
+	protoregistry.GlobalFiles.RangeFilesByPackage("keelson.v1", func(file protoreflect.FileDescriptor) bool {
+		for i := range file.Services().Len() {
+			service := file.Services().Get(i)
+			for j := range service.Methods().Len() {
+				calls = append(calls, fmt.Sprintf("POST /%s/%s", service.FullName(), service.Methods().Get(j).Name()))
+			}
+		}
+		return true
+	})
+	if len(calls) < 30 {
+		t.Fatalf("the API has only %v", calls)
+	}
+	for _, node := range c.Nodes() {
+		for _, call := range calls {
+			method, path, _ := strings.Cut(call, " ")
+			if status, answer := c.callWith(token, method, node.URL()+path, "{}"); status != http.StatusForbidden || !strings.Contains(answer, "has a scope") {
+				t.Errorf("%s on %s: got %d %.200s", call, node.Name, status, answer)
+			}
+		}
+	}
+}
+
+func TestASendersLinesOutsideItsScopeAreRefusedAndTheOthersSaved(t *testing.T) {
+	need.Long(t)
+	c := start(t, local.Config{Writers: 1, Readers: 1, TLS: true})
+	token := c.issue("token", "gateway", "--right", "read,ingest", "--table", "wind*", "--tag", "farm=north")
+	c.check(c.postLinesTo(c.ctx(), c.leader(), "/write?db=secret", "wind_south,farm=south kw=1 1"))
+	var lines strings.Builder
+	for i := range 100 { // The parser's fast path begins after some lines.
+		fmt.Fprintf(&lines, "wind,farm=north kw=1 %d\n", 1e9+i)
+	}
+	lines.WriteString("wind,farm=south kw=1 1000000000\nwind kw=1 1\nsun,farm=north kw=1 1\nwind_south,farm=north kw=1 1\nwind,farm=north kw=1 1\n")
+	for path, want := range map[string]int{"/write?db=grid": 400, "/api/v2/write?bucket=grid&precision=ns": 422, "/api/v3/write_lp?db=grid&precision=ns": 400} {
+		status, answer := c.callWith(token, http.MethodPost, c.Nodes(model.Reader)[0].URL()+path, lines.String())
+		if status != want || !strings.Contains(answer, "saved 101 of 105 lines") || strings.Contains(answer, "secret") {
+			t.Errorf("%s: got %d %s", path, status, answer)
+		}
+	}
+	c.awaitCount("wind", "kw", 101)
+	_, answer := c.callWith(token, http.MethodGet, c.leader().URL()+"/query?q="+url.QueryEscape("SHOW SERIES"), "")
+	if !strings.Contains(answer, `"values":[["wind,farm=north"]]`) {
+		t.Errorf("the token sees %s", answer)
+	}
+}
+
+func TestTheLastReleaseRefusesATokenWithAScope(t *testing.T) {
+	b := fromTheLastRelease(t)
+	c := start(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 1, TLS: true})
+	for want, scope := range map[int][]string{http.StatusOK: nil, http.StatusUnauthorized: {"--tag", "farm=north"}} {
+		token := c.issue(append([]string{"token", "acme", "--right", "read"}, scope...)...)
+		if status, answer := c.callWith(token, http.MethodGet, c.leader().URL()+"/query?q=SHOW+SERIES", ""); status != want {
+			t.Errorf("with %q: got %d %s", scope, status, answer)
+		}
+		relabelled := strings.Replace(token, "keelson2.", "keelson1.", 1)
+		if status, answer := c.callWith(relabelled, http.MethodGet, c.leader().URL()+"/query?q=SHOW+SERIES", ""); status != want {
+			t.Errorf("relabelled, with %q: got %d %s", scope, status, answer)
+		}
+	}
+}

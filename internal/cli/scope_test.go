@@ -1,0 +1,45 @@
+package cli
+
+import (
+	"bytes"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/identity"
+)
+
+func TestAScopeThatIsLikelyASlipGivesNoToken(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "credentials")
+	if err := identity.Init(dir, nil, time.Hour); err != nil {
+		t.Fatal(err)
+	}
+	for _, test := range [][3]string{
+		{"--table", "", "table is empty"},
+		{"--table", "wind,sun", "could be two tables"},
+		{"--table", "'wind*'", "a space or a quote"},
+		{"--table", "wind\r", "a space or a quote"},
+		{"--table", "*wind", "not at its end"},
+		{"--table", "/wind.*/", "not at its end"},
+		{"--tag", "", "not like KEY=VALUE"},
+		{"--tag", "farm=", "not like KEY=VALUE"},
+		{"--tag", "farm = north", "a space or a quote"},
+		{"--tag", "farm='north'", "a space or a quote"},
+		{"--tag", "farm=north,site=a", "could be two tags"},
+	} {
+		var out, said bytes.Buffer
+		args := []string{"issue", "token", "acme", "--right", "read", "--valid-for", "1m", "--authority", filepath.Join(dir, identity.AuthorityDir), test[0], test[1]}
+		if code := Run(t.Context(), args, &Console{Out: &out, Err: &said}); code == 0 || out.Len() > 0 || !strings.Contains(said.String(), test[2]) {
+			t.Errorf("%q: exit code %d, %s%s", test, code, &out, &said)
+		}
+	}
+}
+
+func TestAScopeTakesTheEscapesOfLineProtocol(t *testing.T) {
+	scope, err := scopeFlags{Table: []string{`a\,b*`, `c\ `}, Tag: []string{`farm=North Sea`}}.scope()
+	if got := fmt.Sprintf("%q", scope); err != nil || got != `{["a,b*" "c "] map["farm":"North Sea"]}` {
+		t.Errorf("got %s, %v", got, err)
+	}
+}
