@@ -59,7 +59,8 @@ func (e *evaluation) resultType(c *influxql.Call, inputs []*input) influxql.Data
 
 // joinOf names the function that joins the planner's values of a group's members, where that is not the call's own. A group
 // has several only if its table is named several times. Its points then count each time, and their spread stays the same.
-var joinOf = map[string]string{"count": "sum", "spread": "max"}
+// A deviation is left to the planner only if there is one member.
+var joinOf = map[string]string{"count": "sum", "spread": "max", "stddev": "max"}
 
 func (e *evaluation) summarize(c *influxql.Call, inputs []*input, span model.Span, from stream) stream {
 	name := c.Name

@@ -100,7 +100,7 @@ func (in *input) kindsOfRows() (kinds names.Kinds, _ error) {
 func (in *input) kindOf(row *query.Row) (kinds names.Kinds) {
 	all := in.declared[in.field.Val]
 	switch p := valueOf(row, in.function, all); {
-	case p.Kind == 0 || in.function == "mean": // That is a float for any field.
+	case p.Kind == 0 || in.function == "mean" || in.function == "stddev": // Those are floats for any field.
 		return 0
 	case p.Kind == points.Unsigned && mayOutgrow(in.function), digitsOf(p) != "": // One long value must not round the others.
 		return kinds.With(integerKind(row, all, in.function))

@@ -34,7 +34,7 @@ func (p *plan) moveToAnswerable(refusal error, now time.Time) (moved bool) {
 		return p.keepWholeWindows(cut, now)
 	case isUnfit && !unfit.NeedsPoints && p.step.Every > 0 && p.isScaleFree():
 		return p.widenStep(unfit.Grain)
-	case isUnfit && unfit.NeedsPoints && p.hasRowsOfTheirOwnTime():
+	case isUnfit && (unfit.NeedsPoints || p.needsDetail()) && p.hasRowsOfTheirOwnTime():
 		return p.beginAfter(unfit.Last)
 	}
 	return false
@@ -49,6 +49,11 @@ func (p *plan) isScaleFree() bool {
 		}
 		return len(chain) != 1 || !slices.Contains([]string{"mean", "min", "max", "first", "last"}, chain[0].Name)
 	})
+}
+
+// needsDetail reports whether a plan needs more of a window than each has.
+func (p *plan) needsDetail() bool {
+	return slices.ContainsFunc(p.inputs, func(inputs []*input) bool { return len(inputs) > 0 && inputs[0].function == "stddev" })
 }
 
 // hasRowsOfTheirOwnTime reports whether each row depends only on the points of its own instant or step.

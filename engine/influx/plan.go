@@ -70,7 +70,7 @@ type input struct {
 // needsOf has the functions that the planner computes, and what it must read for each.
 var needsOf = map[string]query.Needs{
 	"count": query.Totals, "sum": query.Totals, "mean": query.Totals, "min": query.Sums, "max": query.Sums, "spread": query.Sums,
-	"first": query.First, "last": query.Last,
+	"first": query.First, "last": query.Last, "stddev": query.Deviation,
 }
 
 // extremeOf has the value by which top and bottom rank each group of their tags.
@@ -202,10 +202,21 @@ func (p *plan) canAggregate(in *input) bool {
 	switch in.function {
 	case "count", "mean", "spread": // The planner's value could not be joined with the single rows of a subquery.
 		return !p.nested
+	case "stddev":
+		return p.hasDistinctTables()
 	case "min", "max":
 		return p.step.Every == 0 || !in.timed && len(in.aux) == 0
 	}
 	return true
+}
+
+// hasDistinctTables reports whether each series of the answer has one source, and that is a table.
+func (l *level) hasDistinctTables() bool {
+	tables := map[string]bool{}
+	for _, from := range l.sources {
+		tables[from.table] = true
+	}
+	return !l.nested && len(tables) == len(l.sources)
 }
 
 // fields returns those that the input selects. It may repeat some.

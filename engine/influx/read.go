@@ -183,7 +183,7 @@ func (s *selection) aggregate(ctx context.Context, r *read, selector query.Selec
 	aggregation.Step, aggregation.OptionalIn = r.step, map[string]query.Needs{}
 	aggregation.SkipsTexts = r.inputs[0].picksNoText()
 	for _, field := range selector.Fields {
-		aggregation.OptionalIn[field] = query.First | query.Last
+		aggregation.OptionalIn[field] = ^query.Sums
 	}
 	for _, in := range r.inputs {
 		aggregation.OptionalIn[in.field.Val] &^= needsOf[in.function]

@@ -240,20 +240,16 @@ func mode(all *ranking) []sample {
 	return []sample{best}
 }
 
-// deviation gives the standard deviation of a sample, by Welford's method. That of one point is no number, which is shown as null and not filled.
+// deviation gives the standard deviation of a sample, as the planner does. That of one point is no number, which is shown as null and not filled.
 type deviation struct {
-	count, mean, squares float64
-	at                   int64
+	points.Scatter
+	at int64
 }
 
 func (d *deviation) add(s sample) int {
-	value := asNumber[float64](s.Point)
-	away := value - d.mean
-	d.count++
-	d.mean += away / d.count
-	d.squares += away * (value - d.mean)
+	d.AddAll(s.Kind, []uint64{s.Bits})
 	d.at = s.Time
 	return 0
 }
 
-func (d *deviation) values() []sample { return only(pointOf(math.Sqrt(d.squares/(d.count-1))), d.at) }
+func (d *deviation) values() []sample { return only(pointOf(d.Deviation()), d.at) }

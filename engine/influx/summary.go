@@ -28,7 +28,7 @@ func aggregatesOf(in *input) aggregates {
 	switch in.function {
 	case "count":
 		a.result = influxql.Integer
-	case "mean":
+	case "mean", "stddev":
 		a.result = influxql.Float
 	}
 	return a
@@ -90,6 +90,8 @@ func valueOf(row *query.Row, function string, kinds names.Kinds) points.Point {
 		spread := subtract(valueOf(row, "max", kinds), valueOf(row, "min", kinds))
 		spread.Time = row.Start
 		return spread
+	case function == "stddev":
+		return floatAt(row.Start, row.Scatter.Deviation())
 	case function == "mean":
 		return floatAt(row.Start, row.Total()/float64(numbers))
 	}

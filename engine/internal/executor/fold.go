@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -23,9 +22,9 @@ type fold struct {
 	summing atomic.Pointer[summing]
 
 	// turn guards the use of summing, and the rest.
-	turn   *semaphore.Weighted
-	task   model.RollupTask
-	endsOf time.Duration
+	turn  *semaphore.Weighted
+	task  model.RollupTask
+	parts tally.Parts
 }
 
 var _ model.DraftingFold = (*fold)(nil)
@@ -34,9 +33,9 @@ var _ model.DraftingFold = (*fold)(nil)
 func (e *Executor) BeginFold(task model.RollupTask) model.Fold {
 	task = e.withMemory(task)
 	task.Inputs, task.Budget.Splittable = nil, false // No more memory is to be had, so it keeps what fits.
-	f := &fold{executor: e, lease: e.indexes.Lease(task), growth: newGrowth(e.resources), task: task, endsOf: e.endsOf(task.Window), turn: semaphore.NewWeighted(1)}
+	f := &fold{executor: e, lease: e.indexes.Lease(task), growth: newGrowth(e.resources), task: task, parts: e.partsOf(task), turn: semaphore.NewWeighted(1)}
 	config := tallyConfig(task)
-	config.EndsOf, config.Lease, config.Affords = f.endsOf, f.lease, f.growth.affords
+	config.Parts, config.Lease, config.Affords = f.parts, f.lease, f.growth.affords
 	f.summing.Store(newSumming(config, e.stripedBytes))
 	return f
 }
@@ -130,7 +129,7 @@ func (f *fold) Finish(ctx context.Context, objects model.Objects, task model.Rol
 	if !f.serves(task) {
 		return f.executor.StreamRollup(ctx, objects, task, sink)
 	}
-	r := rollup{executor: f.executor, objects: objects, task: task, out: f.executor.newRollupOutput(task, sink, &f.draft), endsOf: f.endsOf}
+	r := rollup{executor: f.executor, objects: objects, task: task, out: f.executor.newRollupOutput(task, sink, &f.draft), parts: f.parts}
 	missing := stripesOfTask(task)
 	err := f.useLocked(ctx, func(s *summing) (err error) {
 		if err := s.complete(ctx, sumsReader{Reader: f.executor.readerFor(objects, task)}, task.Inputs, missing); err != nil {
@@ -149,7 +148,7 @@ func (f *fold) Finish(ctx context.Context, objects model.Objects, task model.Rol
 // serves reports whether the sums have the task's windows and series, and can tell its stripes apart.
 func (f *fold) serves(task model.RollupTask) bool {
 	own := f.task
-	if f.endsOf != f.executor.endsOf(task.Window) { // The level has been raised.
+	if f.parts != f.executor.partsOf(task) { // The level has been raised.
 		return false
 	}
 	sameStripes := own.StripeTag == task.StripeTag || own.StripeTag == "" && stripesOfTask(task) == tally.AllStripes

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/internal/lab/turbines"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/model"
@@ -22,6 +23,7 @@ func BenchmarkFold(b *testing.B) {
 		b.Run(shape.Name, func(b *testing.B) {
 			feed := turbines.Feed{Shape: shape, Table: "m", Gateways: *foldGateways, Start: 1.8e18, Smooth: true}
 			n := flushedNode(b, feed, windows*int(width.Seconds()), postsPerFlush*feed.Gateways/turbines.FullGateways)
+			n.AtLevel = host.SquaresLevel
 			for b.Loop() {
 				wide := beginTimedFold(b, n, "narrow", "wide", feed.Start, windows*width)
 				for i := range time.Duration(windows) {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/host"
@@ -29,7 +28,7 @@ func (e *Executor) Rollup(ctx context.Context, objects model.Objects, task model
 // StreamRollup summarises each series apart, so that a query by tags finds the same in either table.
 func (e *Executor) StreamRollup(ctx context.Context, objects model.Objects, task model.RollupTask, sink model.Sink) error {
 	task = e.withMemory(task)
-	r := rollup{executor: e, objects: objects, task: task, out: e.newRollupOutput(task, sink, new(draft)), endsOf: e.endsOf(task.Window)}
+	r := rollup{executor: e, objects: objects, task: task, out: e.newRollupOutput(task, sink, new(draft)), parts: e.partsOf(task)}
 	return r.run(ctx, stripesOfTask(task))
 }
 
@@ -39,8 +38,8 @@ type rollup struct {
 	objects  model.Objects
 	task     model.RollupTask
 	out      *rollupOutput
-	// endsOf is fixed, since the passes must agree even if the level is raised between them.
-	endsOf time.Duration
+	// parts are fixed, since the passes must agree even if the level is raised between them.
+	parts tally.Parts
 	// ready holds the results that have yet to be written.
 	ready  []*tally.Result
 	passes []rollupPass
@@ -104,7 +103,7 @@ func (r *rollup) nextPass(ctx context.Context) error {
 	p := r.passes[0]
 	r.passes = r.passes[1:]
 	config := tallyConfig(r.task)
-	config.Striping.Stripes, config.Share, config.EndsOf = model.Stripes(p.stripes), p.share, r.endsOf
+	config.Striping.Stripes, config.Share, config.Parts = model.Stripes(p.stripes), p.share, r.parts
 	config.Lease, config.Affords = r.executor.indexes.Lease(r.task), r.affords
 	defer config.Lease.Close()
 	s := newSumming(config, r.executor.stripedBytes)
@@ -161,12 +160,13 @@ func stripesOfTask(task model.RollupTask) tally.StripeSet {
 	return tally.StripesOf(model.Striping{Tag: task.StripeTag, Stripes: task.Stripes}, task.StripeTag)
 }
 
-// endsOf returns the tally.Sums.EndsOf of a rollup that begins now.
-func (e *Executor) endsOf(window time.Duration) time.Duration {
-	if e.catalog.Level() < host.EndsLevel {
-		return 0
+// partsOf returns those of a rollup that begins now.
+func (e *Executor) partsOf(task model.RollupTask) tally.Parts {
+	level := e.catalog.Level()
+	if level < host.EndsLevel {
+		return tally.Parts{}
 	}
-	return window
+	return tally.Parts{EndsOf: task.Window, Squares: level >= host.SquaresLevel}
 }
 
 // withMemory gives a task that names no memory a third of the rollups' part.

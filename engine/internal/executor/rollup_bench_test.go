@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
+	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/internal/lab/turbines"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -35,6 +36,7 @@ func BenchmarkRollup(b *testing.B) {
 		for _, layout := range []string{"flushed", "compacted"} {
 			b.Run(shape.Name+"/"+layout+"/keelson", func(b *testing.B) {
 				n, _ := storedFeed(b, feed, layout)
+				n.AtLevel = host.SquaresLevel
 				task := model.RollupTask{Table: "m", Window: time.Minute, Span: model.AllTime(), Inputs: n.Files, Budget: model.Budget{Files: 8}}
 				defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2 * runtime.GOMAXPROCS(0))) // An executor takes half.
 				e := New(n)

@@ -59,7 +59,7 @@ func (r *rollup) possibleColumns(ctx context.Context) (parquetfile.Schema, error
 	request.Wants = func(int, int) bool { return false }
 	request.Opened = func(file *parquetfile.Reader) {
 		if !possible.Packed() {
-			possible.Grow(func() { possible.IncludeRollup(file, r.endsOf > 0) })
+			possible.Grow(func() { possible.IncludeRollup(file, r.parts.Of) })
 		}
 	}
 	return possible, r.executor.readerFor(r.objects, r.task).Each(ctx, request, nil)

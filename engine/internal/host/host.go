@@ -13,8 +13,11 @@ import (
 	"github.com/tidewell-grid/keelson/txn"
 )
 
-// EndsLevel is the level from which a rollup keeps first and last values.
-const EndsLevel = 5
+// The levels from which a rollup keeps first and last values, and what a standard deviation needs.
+const (
+	EndsLevel    = 5
+	SquaresLevel = 7
+)
 
 // UnsyncedLevel is the level from which a restore reads the marks of model.Unsynced.
 const UnsyncedLevel = 7

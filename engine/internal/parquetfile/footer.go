@@ -104,8 +104,8 @@ func (p *footerParser) parseLayout(meta *storedFooter) error {
 	if err := json.Unmarshal(data, &l); err != nil {
 		return fmt.Errorf("reading the footer's %q key: %w", footerKey, err)
 	}
-	if l.Version < plainVersion || l.Version > level6Version {
-		return fmt.Errorf("the format version is %d, and this build reads only %d to %d", l.Version, plainVersion, level6Version)
+	if l.Version < plainVersion || l.Version > level7Version {
+		return fmt.Errorf("the format version is %d, and this build reads only %d to %d", l.Version, plainVersion, level7Version)
 	}
 	l.Columns = slices.DeleteFunc(l.Columns, column.isDenominator)
 	if last := len(l.Columns) - 1; last > 0 && l.Columns[last] == nanosecondsColumn {

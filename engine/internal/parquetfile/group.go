@@ -17,8 +17,8 @@ type Projection struct {
 	OnlySeries bool
 	// NoVersions is for a reader that compares no two copies of a point.
 	NoVersions bool
-	// NoSums, NoBounds, NoFirst and NoLast leave out the columns of those parts of summaries. Counts are always read.
-	NoSums, NoBounds, NoFirst, NoLast bool
+	// NoSums, NoBounds, NoFirst, NoLast and NoSquares leave out the columns of those parts of summaries. Counts are always read.
+	NoSums, NoBounds, NoFirst, NoLast, NoSquares bool
 }
 
 func (p Projection) wants(c column) bool {
@@ -37,15 +37,16 @@ func (p Projection) omits(kind points.Kind) bool {
 		return p.NoFirst
 	case kind.IsLast():
 		return p.NoLast
+	case kind == points.Squares:
+		return p.NoSums || p.NoSquares
 	case isBound(kind):
 		return p.NoSums || p.NoBounds
 	}
 	return p.NoSums && kind > points.Count && kind != points.TextCount && kind != points.IntegerCount
 }
 
-// isBound is for a kind that is no part of a first or last value.
 func isBound(kind points.Kind) bool {
-	return kind == points.Min || kind == points.Max || kind >= points.MinInteger
+	return kind == points.Min || kind == points.Max || points.MinInteger <= kind && kind <= points.MaxUnsigned
 }
 
 func (p Projection) picks(field string) bool {

@@ -23,6 +23,7 @@ const (
 	exactVersion  = 3 // has a part of a summary that only an exact one has
 	level5Version = 4 // is written only from level 5
 	level6Version = 5 // has nanosecondsColumn
+	level7Version = 6 // has a part of a summary that came with level 7
 )
 
 // Meta marks these files in the catalog. It leaves out the version on purpose: a file of an unknown
@@ -101,6 +102,8 @@ var fieldRoles = [...]fieldRole{
 	points.LastInteger:  {"last_integer", "_last_integer", parquet.Int(64)},
 	points.LastUnsigned: {"last_unsigned", "_last_unsigned", parquet.Uint(64)},
 	points.LastBoolean:  {"last_boolean", "_last_boolean", parquet.Int(64)},
+
+	points.Squares: {"squared_deviations", "_squared_deviations", parquet.Leaf(parquet.DoubleType)},
 }
 
 // kind returns the kind of a field's column, and zero for any other column.
@@ -194,15 +197,11 @@ func (s Schema) Include(file *Reader) {
 	}
 }
 
-// IncludeRollup adds every column that a rollup of the file may need, with or without first and last values.
-func (s Schema) IncludeRollup(file *Reader, ends bool) {
+// IncludeRollup adds every column that a rollup of the file may need, given the parts that a summary of each column may have.
+func (s Schema) IncludeRollup(file *Reader, partsOf func(field string, kind points.Kind) []points.Kind) {
 	for _, c := range file.columns {
 		if kind := c.kind(); kind != 0 {
-			parts := kind.Parts()
-			if ends {
-				parts = append(parts, kind.Ends()...)
-			}
-			for _, part := range parts {
+			for _, part := range partsOf(c.Name, kind) {
 				s[column{c.Name, fieldRoles[part].name}] = true
 			}
 		} else if c.Role != versionRole {
@@ -215,10 +214,12 @@ func (s Schema) version() int {
 	version := plainVersion
 	for c := range s {
 		switch kind := c.kind(); {
+		case kind >= points.Squares:
+			return level7Version
 		case kind >= points.FirstOffset:
-			return level5Version
+			version = level5Version
 		case kind > points.Max:
-			version = exactVersion
+			version = max(version, exactVersion)
 		case c == cellsColumn:
 			version = max(version, packedVersion)
 		}

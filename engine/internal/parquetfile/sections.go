@@ -21,7 +21,7 @@ const sectionBytes = 32 << 20
 // NewWriterByField starts a file of a rollup that is laid out field by field, unless its schema is from before first and last values.
 func NewWriterByField(table string, schema Schema) (*Writer, error) {
 	version := schema.version()
-	return newWriter(layout{Version: version, Table: table, ByField: version == level5Version}, schema)
+	return newWriter(layout{Version: version, Table: table, ByField: version >= level5Version}, schema)
 }
 
 // ByField reports whether the chunks of its row groups lie among each other, so that those are best fetched together.
@@ -38,6 +38,8 @@ func shelfOf(kind points.Kind) int {
 	switch {
 	case kind.IsLast():
 		return 0
+	case kind >= points.Squares:
+		return 4
 	case kind.IsFirst():
 		return 3
 	case isBound(kind):

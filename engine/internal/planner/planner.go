@@ -53,11 +53,11 @@ func Plan(q Query, tiers []Tier) ([]Leg, error) {
 // usable returns, for each tier, the sufficient parts that have what the query needs. Their windows may pass an end of its span.
 func (q Query) usable(tiers []Tier) []spanSet {
 	parts := sufficient(tiers)
-	parts[0] = parts[0].minus(tiers[0].Endless)
+	parts[0] = parts[0].minus(tiers[0].Lacking)
 	for i, t := range tiers[1:] {
 		var fitting spanSet
 		if !q.Points {
-			fitting = q.Step.fitting(t.Grain, spanSet{q.Span}.widened(t.Grain)[0]).minus(t.Endless)
+			fitting = q.Step.fitting(t.Grain, spanSet{q.Span}.widened(t.Grain)[0]).minus(t.Lacking)
 		}
 		parts[1+i] = parts[1+i].intersect(fitting).narrowed(t.Grain)
 	}
@@ -184,7 +184,7 @@ func RoundStart(span model.Span, tiers []Tier) int64 {
 		if len(window.intersect(t.Sole)) > 0 {
 			return span.Min
 		}
-		if window[0].Max <= span.Max && slices.Equal(window.intersect(t.Whole).minus(t.Endless), window) {
+		if window[0].Max <= span.Max && slices.Equal(window.intersect(t.Whole).minus(t.Lacking), window) {
 			start = min(start, window[0].Min)
 		}
 	}

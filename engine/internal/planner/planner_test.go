@@ -69,7 +69,7 @@ func TestPointsThatWereLoadedAgainAreNotHiddenByAnOldRollup(t *testing.T) {
 func TestAnEndIsNotWidenedPastAFinerRollupThatLacksALastValue(t *testing.T) {
 	t.Parallel()
 	all := between(0, 100)
-	tiers := []Tier{{Table: "raw", Grain: 1}, {Table: "fine", Grain: 10, Whole: all, Sole: all, Endless: between(40, 50)}, {Table: "wide", Grain: 100, Whole: all}}
+	tiers := []Tier{{Table: "raw", Grain: 1}, {Table: "fine", Grain: 10, Whole: all, Sole: all, Lacking: between(40, 50)}, {Table: "wide", Grain: 100, Whole: all}}
 	if legs, err := Plan(Query{Span: between(0, 50)[0]}, tiers); model.ReasonOf(err) != Expired {
 		t.Errorf("got %v, %v", legs, err)
 	}
@@ -86,7 +86,7 @@ func TestAPlanCoversEachInstantOnceWithWindowsThatFit(t *testing.T) {
 		for i, grain := range append([]time.Duration{1}, rapid.SliceOfN(rapid.SampledFrom([]time.Duration{2, 3, 4, 12}), 0, 3).Draw(t, "grains")...) {
 			windows := func(name string) spanSet { return spanSet(rapid.SliceOfN(span, 0, 2).Draw(t, name)).widened(grain) }
 			if tiers = append(tiers, Tier{Table: fmt.Sprint(i), Grain: grain, Whole: windows("whole")}); i > 0 {
-				tiers[i].Sole, tiers[i].Endless = windows("sole"), windows("endless")
+				tiers[i].Sole, tiers[i].Lacking = windows("sole"), windows("endless")
 			}
 		}
 		q := Query{Span: span.Draw(t, "span"), Step: rapid.SampledFrom([]Step{{}, {Every: 12}, {Every: 6}, {Every: 12, Offset: 4}}).Draw(t, "step")}
@@ -105,7 +105,7 @@ func TestAPlanCoversEachInstantOnceWithWindowsThatFit(t *testing.T) {
 				}
 				counted++
 				tier, window := tiers[leg.Table[0]-'0'], spanSet(between(at, at+1)).widened(leg.Grain)[0]
-				if !q.Span.Covers(window) || !leg.Span.Covers(window) || !q.Step.Of(at).Covers(window) || holds(tier.Endless) ||
+				if !q.Span.Covers(window) || !leg.Span.Covers(window) || !q.Step.Of(at).Covers(window) || holds(tier.Lacking) ||
 					leg.Grain == 1 && sole || leg.Grain > 1 && !holds(tier.Whole) && !holds(tier.Sole) {
 					t.Fatalf("%v cannot answer for %d", leg, at)
 				}

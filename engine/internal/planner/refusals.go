@@ -12,12 +12,10 @@ import (
 // Expired says that rows of a query's range have expired, and are counted only in a rollup that the query cannot use.
 const Expired model.Reason = "expired"
 
-const noEnds = "those windows did not record this field's first and last values, so use count, sum, mean, min or max"
-
 // refuseLacking says why no table can answer for some instants. Of the rollups that would be needed, it names the widest.
 func (q Query) refuseLacking(lacking spanSet, tiers []Tier) (refusal error) {
-	if endless := lacking.intersect(tiers[0].Endless); len(endless) > 0 {
-		return model.Refuse(Expired, "table %q holds windows %v: %s", tiers[0].Table, endless, noEnds)
+	if own := lacking.intersect(tiers[0].Lacking); len(own) > 0 {
+		return model.Refuse(Expired, "table %q holds windows %v: %s", tiers[0].Table, own, tiers[0].Cause)
 	}
 	told := q.disclosed(lacking, tiers)
 	last := told[len(told)-1].Max
@@ -68,9 +66,9 @@ func (q Query) refuseUnfit(windows spanSet, t Tier) error {
 	advice := "use a step that is a multiple of " + t.Grain.String() + ", with an offset and a time zone that cut no window"
 	switch {
 	case q.Points:
-		advice = "use count, sum, mean, min, max, first or last, in steps that are a multiple of " + t.Grain.String() + " and with no cast, no condition on a field and no field beside them"
-	case len(windows.intersect(t.Endless)) > 0:
-		advice = noEnds
+		advice = "use count, sum, mean, stddev, min, max, first or last, in steps that are a multiple of " + t.Grain.String() + " and with no cast, no condition on a field and no field beside them"
+	case len(windows.intersect(t.Lacking)) > 0:
+		advice = t.Cause
 	}
 	return model.Refuse(Expired, "the points %v have expired, and remain only in the rollup %q, in windows of %v: %s, or leave that time out",
 		windows, t.Table, t.Grain, advice)

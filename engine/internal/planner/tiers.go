@@ -34,8 +34,9 @@ type Tier struct {
 	Surplus []model.Span
 	// SurplusOf is as in a model.Coverage.
 	SurplusOf []map[string]string
-	// Endless holds windows that are known to lack a first or last value that the query needs.
-	Endless []model.Span
+	// Lacking holds windows that are known to lack something that the query needs, and Cause says what.
+	Lacking []model.Span
+	Cause   string
 }
 
 // Tiers takes the named table and then the rollups above it, each after its source. It returns the named table and

@@ -37,6 +37,8 @@ const (
 	LastInteger
 	LastUnsigned
 	LastBoolean
+	// From level 7 a summary with numbers has the Squares of their Scatter. Unlike the parts above, these do not add up by themselves.
+	Squares
 
 	// Kinds is above every kind.
 	Kinds
@@ -73,11 +75,11 @@ func (k Kind) Ends() []Kind {
 	return nil
 }
 
-// Parts returns the kinds that a summary of this one may be stored as, apart from its Ends.
+// Parts returns the kinds that a summary of this one may be stored as, apart from its Ends and its Squares.
 func (k Kind) Parts() []Kind {
 	parts := []Kind{Count, Sum, Min, Max}
 	switch {
-	case k.IsFirst() || k.IsLast():
+	case k >= FirstOffset:
 		return nil
 	case k == Float || slices.Contains(parts, k):
 		return append(parts, SumRest)

@@ -181,6 +181,9 @@ func (a *aggregate) addCells(l *line, kind points.Kind, times []int64, bits []ui
 		if a.Needs&Sums != 0 {
 			row.AddAll(kind, bits[from:to])
 		}
+		if a.Needs&scatter != 0 {
+			row.Scatter.AddAll(kind, bits[from:to])
+		}
 	}
 	return nil
 }
@@ -270,22 +273,6 @@ func (a *aggregate) all() iter.Seq2[*line, *Row] {
 			}
 		}
 	}
-}
-
-// unrecorded returns an instant in each window that holds a needed first or last point, and did not record it.
-func (a *aggregate) unrecorded(how Aggregation) map[int64]bool {
-	instants := map[int64]bool{}
-	if how.Needs&(First|Last) == 0 {
-		return nil
-	}
-	for l, row := range a.all() {
-		for _, p := range row.ends(how.Needs &^ how.OptionalIn[l.field]) {
-			if p.Kind == points.Unrecorded {
-				instants[p.Time] = true
-			}
-		}
-	}
-	return instants
 }
 
 // dropLastsBefore removes the lines whose last value is before an instant.

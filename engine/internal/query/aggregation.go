@@ -19,7 +19,7 @@ type Step = planner.Step
 const Month = planner.Month
 
 // Needs says which parts of a Row a query uses. The others may be incomplete.
-type Needs uint8
+type Needs uint16
 
 // The parts of a Row.
 const (
@@ -27,8 +27,10 @@ const (
 	bounds
 	First
 	Last
+	scatter
 
-	Sums = Totals | bounds // The whole Summary.
+	Sums      = Totals | bounds // The whole Summary.
+	Deviation = Totals | scatter
 )
 
 // Aggregation says how points are gathered into rows.
@@ -81,6 +83,7 @@ type Row struct {
 	Start int64
 	step  model.Span
 	points.Summary
+	Scatter     points.Scatter
 	First, Last Point
 	// old is set if it counts a window that may have rounded its integers, and counted strings as numbers.
 	old bool
@@ -119,7 +122,7 @@ func (s *Snapshot) Aggregate(ctx context.Context, selector Selector, how Aggrega
 	return s.aggregateAndNote(ctx, selector, how, tiers)
 }
 
-// aggregate plans again whenever windows prove to lack a first or last value, which only their files can tell.
+// aggregate plans again whenever windows prove to lack something that is needed, which only their files can tell.
 func (s *Snapshot) aggregate(ctx context.Context, selector Selector, how Aggregation, tiers []planner.Tier) ([]Group, error) {
 	how.GroupBy = slices.Compact(slices.Sorted(slices.Values(how.GroupBy)))
 	if how.Needs&Totals != 0 && slices.ContainsFunc(tiers, func(t planner.Tier) bool {
@@ -148,17 +151,15 @@ func (s *Snapshot) aggregate(ctx context.Context, selector Selector, how Aggrega
 				return nil, err
 			}
 		}
-		unrecorded := total.unrecorded(required)
-		if len(unrecorded) == 0 {
+		lacks := total.lacks(required)
+		if len(lacks) == 0 {
 			if how.onlyLast() {
 				total.dropLastsBefore(selector.Span.Min)
 			}
 			return total.result(), nil
 		}
-		for at := range unrecorded {
-			leg := legs[slices.IndexFunc(legs, func(leg Leg) bool { return leg.Span.Holds(at) })]
-			t := &tiers[slices.IndexFunc(tiers, func(t planner.Tier) bool { return t.Table == leg.Table })]
-			t.Endless = append(t.Endless, points.Window(at, t.Grain))
+		if err := planner.Avoid(lacks, legs, tiers); err != nil {
+			return nil, err
 		}
 	}
 }

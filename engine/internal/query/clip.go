@@ -19,7 +19,7 @@ var errUnclippable = errors.New("the window does not tell which of its points ar
 func (s *Snapshot) clip(ctx context.Context, selector Selector, how Aggregation, window Leg) (rows *partial, _ error) {
 	err := s.readTable(ctx, window.Table, selector.within(window.Span), func(ctx context.Context, l listed) error {
 		c := clipper{scanner{aggregate: newAggregate(shape{Aggregation: how, span: selector.Span, grain: window.Grain}, l.held)}, how.Needs}
-		c.Needs, l.selection.NoVersions = Sums|First|Last, true
+		c.Needs, l.selection.NoVersions = how.Needs|Sums|First|Last, true
 		err := l.inTurn(ctx, func(g *reading.Group) error { return c.eachField(g, c.clipField) })
 		rows = c.partial()
 		return err
@@ -63,6 +63,7 @@ func (c *clipper) clipField(counts *points.Column) error {
 		}
 		row.Start = min(row.Start, part.First.Time)
 		part.Parts(row.Add)
+		row.Scatter.Merge(part.Scatter)
 		row.First.KeepFirst(part.First)
 		row.Last.KeepLast(part.Last)
 	}
@@ -83,7 +84,7 @@ func (r Row) within(span model.Span, required Needs) (part Row, known bool) {
 		return rowOfPoint(first), true
 	case last.Time == span.Min:
 		return rowOfPoint(last), true
-	case first.Time+1 != span.Min || last.Time > span.Max || required&First != 0:
+	case first.Time+1 != span.Min || last.Time > span.Max || required&^(Sums|Last) != 0:
 		return part, false
 	}
 	wasBound := slices.Contains([]float64{r.Min, r.Max}, rowOfPoint(first).Min)
@@ -95,5 +96,6 @@ func (r Row) within(span model.Span, required Needs) (part Row, known bool) {
 func rowOfPoint(p Point) Row {
 	row := Row{First: p, Last: p}
 	row.Add(p.Kind, p.Bits)
+	row.Scatter.AddAll(p.Kind, []uint64{p.Bits})
 	return row
 }

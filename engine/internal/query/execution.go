@@ -224,5 +224,6 @@ func (e *execution) selection(leg Leg) reading.Selection {
 	selection := e.within(leg.Span)
 	selection.Span.Min = points.WindowStart(leg.Span.Min, leg.Grain) // A window that the leg cuts is seen, and refused.
 	selection.NoSums, selection.NoFirst, selection.NoLast = e.Needs&Sums == 0 && !e.SkipsTexts, e.Needs&First == 0, e.Needs&Last == 0
+	selection.NoSquares = e.Needs&scatter == 0
 	return selection
 }

@@ -19,6 +19,8 @@ type partial struct {
 	// sums has the rows of one line after another. So have the first and the last of ends, if they are needed.
 	sums []rowSums
 	ends [2][]rowEnd
+	// scatters is like ends.
+	scatters []points.Scatter
 	// text has each line's tags and field, followed by the strings of its rows' ends.
 	text  string
 	spans []seriesSpan
@@ -58,6 +60,9 @@ func (a *aggregate) partial() *partial {
 		p.lineHash, text = chain(p.lineHash, l.lineKey), append(append(text, l.tags...), l.field...)
 		for _, row := range l.rows {
 			p.sums = append(p.sums, rowSums{row.Start, row.Summary, row.old, row.showsTexts})
+			if a.Needs&scatter != 0 {
+				p.scatters = append(p.scatters, row.Scatter)
+			}
 			p.lasts = model.Span{Min: min(p.lasts.Min, row.Last.Time), Max: max(p.lasts.Max, row.Last.Time)}
 			for end, point := range [...]*Point{&row.First, &row.Last} {
 				if p.ends[end] != nil {
@@ -93,6 +98,9 @@ func (a *aggregate) include(p *partial, charge func(bytes int64) error) error {
 				return err
 			}
 			row.addSums(sums)
+			if p.scatters != nil {
+				row.Scatter.Merge(p.scatters[next])
+			}
 			if first := p.ends[0]; first != nil {
 				row.First.KeepFirst(first[next].point(cut(first[next].textBytes)))
 			}
@@ -143,6 +151,7 @@ func (a *aggregate) absorbRow(l *line, row *Row) error {
 		return err
 	}
 	into.addSums(&rowSums{row.Start, row.Summary, row.old, row.showsTexts})
+	into.Scatter.Merge(row.Scatter)
 	into.First.KeepFirst(ends[0])
 	into.Last.KeepLast(ends[1])
 	return nil
@@ -196,7 +205,7 @@ func (e *rowEnd) point(text string) Point {
 }
 
 func (p *partial) size() int64 {
-	return bytesOf(p.lines) + bytesOf(p.sums) + bytesOf(p.spans) + bytesOf(p.ends[0]) + bytesOf(p.ends[1]) + int64(len(p.text))
+	return bytesOf(p.lines) + bytesOf(p.sums) + bytesOf(p.scatters) + bytesOf(p.spans) + bytesOf(p.ends[0]) + bytesOf(p.ends[1]) + int64(len(p.text))
 }
 
 func bytesOf[T any](values []T) int64 { return int64(cap(values)) * int64(unsafe.Sizeof(values[0])) }

@@ -18,7 +18,7 @@ type SeriesPoints struct {
 	Fields points.Lists
 }
 
-const noPoints = "and has no single points: use count, sum, mean, min, max, first or last"
+const noPoints = "and has no single points: use count, sum, mean, stddev, min, max, first or last"
 
 // Points returns the selected points in order of series. It refuses a range in which some have expired into a rollup.
 func (s *Snapshot) Points(ctx context.Context, selector Selector) ([]SeriesPoints, error) {

@@ -30,8 +30,8 @@ func TestQueryFailsWholeOnAFileThatItCannotRead(t *testing.T) {
 		"fails its checksum": func(n *fakeNode, file *model.File) {
 			n.Objects[file.Key] = bytes.Replace(n.Objects[file.Key], []byte("marker"), []byte("market"), 1)
 		},
-		"format version is 6": func(n *fakeNode, file *model.File) {
-			n.Objects[file.Key] = bytes.Replace(enginetest.Released(t, "fresh"), []byte(`"version":1`), []byte(`"version":6`), 1)
+		"format version is 7": func(n *fakeNode, file *model.File) {
+			n.Objects[file.Key] = bytes.Replace(enginetest.Released(t, "fresh"), []byte(`"version":1`), []byte(`"version":7`), 1)
 			file.Bytes = uint64(len(n.Objects[file.Key]))
 		},
 	} {

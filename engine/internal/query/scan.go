@@ -20,6 +20,7 @@ type scanner struct {
 	tags     []points.Tag
 	lines    []*line
 	segments []segment
+	scatters []points.Scatter
 }
 
 // segment is rows of one series that go into one row of the answer. It excludes to.
@@ -136,7 +137,8 @@ func (s *scanner) lineOf(row uint32, field string) *line {
 
 // addField adds all columns of a field to the rows of the segments.
 func (s *scanner) addField(field string) {
-	var firsts, lasts []*points.Column
+	var firsts, lasts, numbers []*points.Column
+	var squares *points.Column
 	for i := range s.group.Columns {
 		switch c := &s.group.Columns[i]; {
 		case c.Field != field:
@@ -144,7 +146,10 @@ func (s *scanner) addField(field string) {
 			firsts = append(firsts, c)
 		case c.Kind.IsLast():
 			lasts = append(lasts, c)
+		case c.Kind == points.Squares:
+			squares, numbers = c, append(numbers, c)
 		default:
+			numbers = append(numbers, c)
 			for _, seg := range s.segments {
 				cells := c.Bits[c.CellAt(seg.from):c.CellAt(seg.to)]
 				if seg.into.AddAll(c.Kind, cells); c.Kind == points.Sum && s.Needs&bounds == 0 && len(cells) > 0 {
@@ -153,12 +158,24 @@ func (s *scanner) addField(field string) {
 			}
 		}
 	}
+	if squares != nil && s.Needs&scatter != 0 {
+		s.addScatters(squares, numbers)
+	}
 	for _, seg := range s.segments {
 		if s.Needs&First != 0 {
 			seg.into.First.KeepFirst(s.endOf(firsts, seg.from, s.group.Times[seg.from]))
 		}
 		if s.Needs&Last != 0 {
 			seg.into.Last.KeepLast(s.endOf(lasts, seg.to-1, points.WindowEnd(s.group.Times[seg.to-1], s.grain)))
+		}
+	}
+}
+
+func (s *scanner) addScatters(squares *points.Column, numbers []*points.Column) {
+	s.scatters = points.AppendScatters(s.scatters[:0], squares, numbers)
+	for _, seg := range s.segments {
+		for _, window := range s.scatters[squares.CellAt(seg.from):squares.CellAt(seg.to)] {
+			seg.into.Scatter.Merge(window)
 		}
 	}
 }

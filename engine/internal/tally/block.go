@@ -42,6 +42,8 @@ type Cells struct {
 	Times  []int64
 	Bits   []uint64
 	blocks []block
+	// scatters has one for each cell of a Count, if the tally keeps Squares.
+	scatters []points.Scatter
 }
 
 // Piece is cells of one slot, in order of time. It excludes To.

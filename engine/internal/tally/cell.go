@@ -13,7 +13,7 @@ import (
 type cell struct {
 	time int64
 	bits uint64
-	// rank is its version in a repair. In a doubt it counts copies.
+	// rank is its version in a repair. In a doubt it counts copies. Of a Count it is a position among the scatters that go with the cells.
 	rank uint64
 	// slot is numbered from the base of its partition.
 	slot uint32
@@ -44,12 +44,12 @@ func distinct(cells []cell, merge func(into *cell, other cell)) []cell {
 }
 
 // total adds cells of a field, which are sorted, to the totals of the kept stripes.
-func (t *Tally) total(field string, cells []cell) error {
+func (t *Tally) total(field string, cells []cell, scatters []points.Scatter) error {
 	for len(cells) > 0 {
 		number := t.numberOf(cells[0].slot)
 		end := sort.Search(len(cells), func(i int) bool { return t.numberOf(cells[i].slot) > number })
 		if p := t.parts[number].Load(); p != nil {
-			if err := p.total(field, cells[:end]); err != nil {
+			if err := p.total(field, cells[:end], scatters); err != nil {
 				return err
 			}
 		}
@@ -58,7 +58,7 @@ func (t *Tally) total(field string, cells []cell) error {
 	return nil
 }
 
-func (p *partition) total(field string, cells []cell) error {
+func (p *partition) total(field string, cells []cell, scatters []points.Scatter) error {
 	var byKind [points.Kinds]Cells
 	for _, c := range cells {
 		k := &byKind[c.kind]
@@ -67,6 +67,9 @@ func (p *partition) total(field string, cells []cell) error {
 		}
 		k.Times, k.Bits = append(k.Times, c.time), append(k.Bits, c.bits)
 		k.blocks[len(k.blocks)-1].each++
+		if c.kind == points.Count && scatters != nil {
+			k.scatters = append(k.scatters, scatters[c.rank])
+		}
 	}
 	for kind := range byKind {
 		if k := &byKind[kind]; len(k.Bits) > 0 {

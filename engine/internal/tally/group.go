@@ -40,6 +40,8 @@ type group struct {
 	times                  []int64
 	sparse, behind, proven []block
 	patches                []patch
+	// scatters is by column, and means something only for counts.
+	scatters [][]points.Scatter
 }
 
 // section is a group's rows in one partition.
@@ -74,6 +76,9 @@ func (t *Tally) newGroup(decoded *reading.Group) *group {
 		g.Columns = slices.DeleteFunc(g.Columns, func(c points.Column) bool { return !t.Share.holdsField(c.Field) })
 	}
 	g.divide(t, runs)
+	if g.scatters = g.scatters[:0]; t.Squares {
+		g.findScatters()
+	}
 	return g
 }
 
@@ -190,7 +195,10 @@ func (g *group) release() {
 // cells returns a column's within a section, which are valid until the next call.
 func (g *group) cells(s *section, column int) *Cells {
 	c := &g.Columns[column]
-	g.current = Cells{c.Field, c.Kind, g.Times, c.Bits, s.blocks}
+	g.current = Cells{c.Field, c.Kind, g.Times, c.Bits, s.blocks, nil}
+	if len(g.scatters) > 0 && c.Kind == points.Count {
+		g.current.scatters = g.scatters[column]
+	}
 	if len(c.Rows) == 0 {
 		return &g.current
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -120,6 +121,8 @@ type repair struct {
 	// held has so many cells that are not yet final.
 	held         map[string][]cell
 	cells, limit int64
+	// scatters has those of the held counts, if the tally keeps Squares.
+	scatters []points.Scatter
 	// Every cell before final has been counted.
 	final int64
 }
@@ -179,6 +182,9 @@ func (r *repair) take(g *group, s *section, column int, version uint64) {
 				version = g.Versions[g.Columns[column].Row(int(i))]
 			}
 			held = append(held, cell{c.Times[i], c.Bits[i], version, s.base() + p.Slot, c.Kind})
+			if c.scatters != nil {
+				held[len(held)-1].rank, r.scatters = uint64(len(r.scatters)), append(r.scatters, c.scatters[i])
+			}
 		}
 	}
 	r.held[c.Field], r.cells = held, r.cells+int64(len(held))
@@ -203,7 +209,7 @@ func (r *repair) flush(final func(cell) bool) error {
 				*into = other
 			}
 		})
-		if err := cmp.Or(r.total(field, values), r.total(field, summaries)); err != nil {
+		if err := cmp.Or(r.total(field, values, nil), r.total(field, summaries, r.scatters)); err != nil {
 			return err
 		}
 	}
@@ -212,10 +218,16 @@ func (r *repair) flush(final func(cell) bool) error {
 }
 
 func (r *repair) keep(wanted func(cell) bool) {
-	r.cells = 0
+	scatters := r.scatters
+	r.cells, r.scatters = 0, nil
 	for field, held := range r.held {
 		r.held[field] = slices.DeleteFunc(held, func(c cell) bool { return !wanted(c) })
 		r.cells += int64(len(r.held[field]))
+		for i, c := range r.held[field] {
+			if c.kind == points.Count && r.Squares {
+				r.held[field][i].rank, r.scatters = uint64(len(r.scatters)), append(r.scatters, scatters[c.rank])
+			}
+		}
 	}
 }
 

@@ -3,15 +3,13 @@ package tally
 import (
 	"math"
 	"runtime"
-	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 )
 
 // Sums is the Totals of a rollup: a summary of each field of each slot. The zero value is empty.
 type Sums struct {
-	// EndsOf is the width of the windows if their first and last values are put out too, and otherwise zero.
-	EndsOf time.Duration
+	Parts
 	fields map[string]*fieldSums
 	bytes  int64
 }
@@ -25,7 +23,7 @@ type fieldSums struct {
 	windows pages[[pageSlots]sourceWindows]
 }
 
-// runningPage has no pointers, and fills a size of the allocator's.
+// runningPage has no pointers.
 type runningPage struct {
 	slots  [pageSlots]running
 	firsts [pageSlots]end
@@ -36,6 +34,7 @@ type running struct {
 	count               uint32
 	firstKind, lastKind points.Kind
 	sum, rest, min, max float64
+	squares             float64
 	last                end
 }
 
@@ -61,13 +60,16 @@ func (s *Sums) field(name string) *fieldSums {
 
 // Add implements Totals.
 func (s *Sums) Add(c *Cells) error {
+	if s.Squares && comesWithCount(c.Kind) {
+		return nil
+	}
 	f := s.field(c.Field)
 	for blocks := c.blocks; len(blocks) > 0; {
 		count := f.warm(blocks)
 		for b := range byPage(blocks[:count]) {
 			page := f.running.page(b.slot/pageSlots, &noRunning)
 			f.addEnds(page, c, b)
-			if !c.Kind.IsFirst() && !c.Kind.IsLast() {
+			if c.Kind < points.FirstOffset {
 				f.addNumbers(page, c, b)
 			}
 		}
@@ -103,6 +105,8 @@ func (f *fieldSums) addNumbers(page *runningPage, c *Cells, b block) {
 	full, done := f.full.peek(b.slot/pageSlots), 0
 	switch {
 	case full != nil:
+	case c.scatters != nil:
+		done = addScatters(slots, c, b)
 	case c.Kind != points.Float:
 		done = addParts(slots, c.Kind, cells, int(b.each))
 	case b.each == 1:
@@ -115,7 +119,7 @@ func (f *fieldSums) addNumbers(page *runningPage, c *Cells, b block) {
 	}
 	for i := uint32(done); i < b.count; i++ {
 		p := b.piece(i)
-		full[p.Slot%pageSlots].AddAll(c.Kind, c.Bits[p.From:p.To])
+		slots[i].squares = addInFull(&full[p.Slot%pageSlots], slots[i].squares, c, p)
 	}
 }
 
@@ -127,6 +131,7 @@ func addFloats(slots []running, cells []uint64) int {
 		if points.IsHuge(sum) || r.count > mostCount {
 			return i
 		}
+		r.squares += points.SquaresGained(r.count, r.sum, r.rest, value)
 		r.count, r.sum, r.rest = r.count+1, sum, rest
 		r.min, r.max = min(r.min, value), max(r.max, value) // A branch on a young bound would often be guessed wrong.
 	}
@@ -136,11 +141,13 @@ func addFloats(slots []running, cells []uint64) int {
 // addRunsOfFloats is addFloats with so many for each slot.
 func addRunsOfFloats(slots []running, cells []uint64, each int) int {
 	for i := range slots {
-		r := &slots[i]
-		sum, rest, least, most := points.AddFloats(cells[i*each:][:each], r.min, r.max)
+		r, own := &slots[i], cells[i*each:][:each]
+		sum, rest, least, most := points.AddFloats(own, r.min, r.max)
+		run := points.ScatterOfFloats(own, sum, rest)
 		if sum, rest = points.AddSums(r.sum, r.rest, sum, rest); points.IsHuge(sum) || r.count > mostCount {
 			return i
 		}
+		r.squares += run.Squares + r.scatter().SquaresBetween(run)
 		r.count, r.sum, r.rest, r.min, r.max = r.count+uint32(each), sum, rest, least, most
 	}
 	return len(slots)
@@ -204,12 +211,20 @@ func (s *Sums) Forget(slots []uint32) {
 	}
 }
 
-// cells gives the summaries of a page that exists, as points.Summary.Parts would.
+// cells gives the summaries of a page that exists.
 func (s *Sums) cells(f *fieldSums, number uint32, c *pageCells) {
-	page := f.running.peek(number)
 	if c.slots = ([points.Kinds]slotSet{}); s.EndsOf > 0 {
-		page.endCells(f.windows.peek(number), s.EndsOf, c)
+		f.running.peek(number).endCells(f.windows.peek(number), s.EndsOf, c)
 	}
+	f.numberCells(number, c)
+	if s.Squares {
+		f.squaresCells(number, c)
+	}
+}
+
+// numberCells gives what points.Summary.Parts would.
+func (f *fieldSums) numberCells(number uint32, c *pageCells) {
+	page := f.running.peek(number)
 	if full := f.full.peek(number); full != nil {
 		for i := range full {
 			full[i].Parts(func(kind points.Kind, bits uint64) { c.set(kind, i, bits) })

@@ -46,8 +46,8 @@ type Config struct {
 	Share Share
 	// Window is zero for one slot to a series.
 	Window time.Duration
-	// EndsOf is that of a rollup's Sums.
-	EndsOf time.Duration
+	// Parts are those of a rollup's Sums.
+	Parts
 	// Memory bounds the slots and the totals: past it, the answer is a *TooLarge. Doubts and
 	// repairs may take a quarter as much again.
 	Memory int64
@@ -129,7 +129,7 @@ func New(config Config, totals Totals) *Tally {
 
 // NewRollup returns an empty tally whose totals are Sums.
 func NewRollup(config Config) *Tally {
-	return newTally(config, func() Totals { return &Sums{EndsOf: config.EndsOf} })
+	return newTally(config, func() Totals { return &Sums{Parts: config.Parts} })
 }
 
 func newTally(config Config, newTotals func() Totals) *Tally {

@@ -21,13 +21,13 @@ func (p *player) checkEnds(table string, sight meaning.Sight) error {
 		return nil
 	}
 	from, to := meaning.WindowOf(slices.MinFunc(sight.Points, byTime).Time, window).From, meaning.WindowOf(slices.MaxFunc(sight.Points, byTime).Time, window).To
-	rows, refused, err := p.node.selectRows(fmt.Sprintf("SELECT sum(v), first(v), last(v) FROM %q WHERE time >= %d AND time < %d GROUP BY time(%dns) fill(none)",
-		table, p.start.Add(from).UnixNano(), p.start.Add(to).UnixNano(), window))
+	within := fmt.Sprintf("time >= %d AND time < %d", p.start.Add(from).UnixNano(), p.start.Add(to).UnixNano())
+	rows, refused, err := p.node.selectRows(fmt.Sprintf("SELECT sum(v), first(v), last(v) FROM %q WHERE %s GROUP BY time(%dns) fill(none)", table, within, window))
 	switch {
 	case err != nil:
 		return err
-	case strings.Contains(refused, "use a step that is a multiple"), strings.Contains(refused, "may each hold points that the other lacks"):
-		return nil // A wider rollup has points that this one lacks, and no answer may leave those out.
+	case isOutweighed(refused):
+		return nil
 	case strings.Contains(refused, "did not record") && p.firstLevel < level.Five:
 		return nil
 	case refused != "":
@@ -43,7 +43,12 @@ func (p *player) checkEnds(table string, sight meaning.Sight) error {
 		}
 		p.Reached["a rollup shows its first and last values"] = true
 	}
-	return nil
+	return p.checkDeviations(table, within, window)
+}
+
+// isOutweighed reports whether a refusal says that a wider rollup has points that the named one lacks. No answer may leave those out.
+func isOutweighed(refused string) bool {
+	return strings.Contains(refused, "use a step that is a multiple") || strings.Contains(refused, "may each hold points that the other lacks")
 }
 
 func byTime(a, b meaning.Point) int { return cmp.Compare(a.Time, b.Time) }

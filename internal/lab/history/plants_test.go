@@ -39,7 +39,13 @@ var plants = []plant{
 		{"engine/internal/tally/ends.go", "c.Times[cell] <= first.time", "r.firstKind == 0"},
 	}},
 	{"a rollup keeps no first or last value", "shows no first and last", []edit{
-		{"engine/internal/host/host.go", "EndsLevel = 5", "EndsLevel = 6"},
+		{"engine/internal/host/host.go", "EndsLevel    = 5", "EndsLevel    = 6"},
+	}},
+	{"a wide window leaves out how far apart the means of the narrow ones are", "for the deviation", []edit{
+		{"engine/internal/tally/scatter.go", "all.Merge(c.scatters[cell])", "own := all.Squares + c.scatters[cell].Squares; all.Merge(c.scatters[cell]); all.Squares = own"},
+	}},
+	{"a window that is counted again keeps its old deviation", "for the deviation", []edit{
+		{"engine/internal/tally/sums.go", "page.slots[i], page.firsts[i] = noRunning.slots[i], noFirst", "old := page.slots[i].squares; page.slots[i], page.firsts[i] = noRunning.slots[i], noFirst; page.slots[i].squares = old"},
 	}},
 	{"a file that cannot be read counts as empty", uncounted, []edit{
 		{"internal/maintenance/rollup.go", `return nil, fmt.Errorf("%s cannot read file %s", w.Node, file.Key)`, "_ = fmt.Sprint()\n\t\t\tcontinue"},

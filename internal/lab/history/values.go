@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/history/meaning"
@@ -65,4 +66,13 @@ func (v *values) named(set uint64, at meaning.Time) (points []meaning.Point) {
 		}
 	}
 	return points
+}
+
+// readings gives some points their values.
+func (v *values) readings(points []meaning.Point) (readings []meaning.Reading) {
+	for _, p := range points {
+		place := slices.Index(v.blocks[meaning.WindowOf(p.Time, block).From], p)
+		readings = append(readings, meaning.Reading{Point: p, Value: math.Ldexp(1, place)})
+	}
+	return readings
 }

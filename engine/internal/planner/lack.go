@@ -1,0 +1,41 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Lack is a span in which some window that was read did not record what the query needs.
+type Lack struct {
+	Span model.Span
+	// Cause says what is missing, in a refusal.
+	Cause string
+}
+
+// Avoid keeps the next plan from the windows that may be to blame for some lacks, given the legs of the last. Of several tables
+// it blames the widest, so that a finer one gets its turn. It refuses the query if no leg is to blame, as for a window that was clipped.
+func Avoid(lacks []Lack, legs []Leg, tiers []Tier) error {
+	avoided := false
+	for _, lack := range lacks {
+		var widest Leg
+		for _, leg := range legs {
+			if leg.Span.Overlaps(lack.Span) && leg.Grain > widest.Grain {
+				widest = leg
+			}
+		}
+		for _, leg := range legs {
+			if leg.Table == widest.Table && leg.Span.Overlaps(lack.Span) {
+				t := &tiers[slices.IndexFunc(tiers, func(t Tier) bool { return t.Table == leg.Table })]
+				first, last := max(leg.Span.Min, lack.Span.Min), min(leg.Span.Max, lack.Span.Max)
+				t.Lacking = append(t.Lacking, model.Span{Min: points.WindowStart(first, t.Grain), Max: points.WindowEnd(last, t.Grain)})
+				t.Cause, avoided = lack.Cause, true
+			}
+		}
+	}
+	if !avoided {
+		return model.Refuse(Expired, "the range cuts windows whose points have expired: %s", lacks[0].Cause)
+	}
+	return nil
+}
