@@ -8,7 +8,7 @@ import (
 	"math"
 	"net"
 	"net/http"
-	"net/url"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -87,18 +87,13 @@ func Open(ctx context.Context, cfg Config) (*S3, error) {
 	if cfg.Profile != "" {
 		options = append(options, config.WithSharedConfigProfile(cfg.Profile))
 	}
-	if cfg.Endpoint != "" {
-		if u, err := url.Parse(cfg.Endpoint); err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
-			return nil, fmt.Errorf("S3 endpoint %q must have the form http://HOST:PORT or https://HOST", cfg.Endpoint)
-		}
-	}
 	logger := cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	load := func(ctx context.Context) (aws.Config, error) { return config.LoadDefaultConfig(ctx, options...) }
 	settings, err := load(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("read the AWS settings: %w", blameMarkedFile(err))
 	}
-	settings.Region = cmp.Or(regionOf(cfg.Profile, settings), settings.Region)
+	settings.Region = strings.TrimSpace(cmp.Or(regionOf(cfg.Profile, settings), settings.Region))
 	s := &S3{
 		location: location, clock: new(storeClock), traffic: newTraffic(logger, location.Prefix),
 		keys: &keyring{load: load, logger: logger, source: settings.Credentials, loaded: time.Now()},
@@ -116,10 +111,13 @@ func Open(ctx context.Context, cfg Config) (*S3, error) {
 	s.client = s3.NewFromConfig(settings, tuned(func(t *http.Transport) { t.ResponseHeaderTimeout = answerTimeout }), func(o *s3.Options) {
 		o.Credentials = s.keys
 		o.HTTPSignerV4, o.DisableClockSkewCorrection = skewedSigner{o.HTTPSignerV4, skew, s.clock}, true
-		o.APIOptions = append(o.APIOptions, s.traffic.install, versions.install, refuseForeignReplies, leaveEncodingUnsigned)
+		o.APIOptions = append(o.APIOptions, s.traffic.install, versions.install, refuseForeignReplies, blameSettings, leaveEncodingUnsigned)
 		tune(o, cfg.Endpoint)
 	})
 	versions.client = s.client
+	if err := checkEndpoint(s.Place().Endpoint, location.Bucket); err != nil {
+		return nil, err
+	}
 	if s.client.Options().Region == "" {
 		return nil, fmt.Errorf("set AWS_REGION to the region of %s, or give an S3 endpoint", location)
 	}
@@ -173,12 +171,11 @@ func (c finishesRequests) Do(r *http.Request) (*http.Response, error) {
 func tune(o *s3.Options, endpoint string) {
 	o.Logger = logging.Nop{}
 	o.Retryer, o.RetryMaxAttempts = aws.NopRetryer{}, 0 // AWS_MAX_ATTEMPTS would override the retryer.
-	if endpoint != "" {
-		o.BaseEndpoint = &endpoint
-	}
-	if o.BaseEndpoint == nil {
+	endpoint = strings.TrimSpace(cmp.Or(endpoint, aws.ToString(o.BaseEndpoint)))
+	if endpoint == "" {
 		return
 	}
+	o.BaseEndpoint = &endpoint
 	// Other stores are known to save the framing of a checksum trailer as data, and to send the
 	// whole object's checksum with a range.
 	o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired

@@ -48,7 +48,10 @@ func (k *keyring) Retrieve(ctx context.Context) (aws.Credentials, error) {
 			k.fail(failure)
 		}
 	}
-	return keys, blameMarkedFile(err)
+	if err != nil {
+		return keys, blameMarkedFile(err)
+	}
+	return withoutLineEnds(keys)
 }
 
 func (k *keyring) reloadIsDue() bool {
