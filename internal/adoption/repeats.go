@@ -9,6 +9,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -121,7 +122,7 @@ func (r *run) compare(ctx context.Context, objects []*outlined, grain model.Grai
 	for _, numbers := range found.groups() {
 		if grain == model.ByPoint {
 			err = each(ctx, numbers, comparedAtOnce, func(ctx context.Context, i int) error {
-				return r.convict(ctx, objects[i], objects[found.rivals[i]].Key, readerOf(objects[i].listed))
+				return r.convict(ctx, objects[i], objects[found.rivals[i]].Key, found.overlaps[i], readerOf(objects[i].listed))
 			})
 		} else {
 			err = r.compare(ctx, pick(objects, numbers), grain+1, readerOf)
@@ -165,7 +166,7 @@ func (r *run) sift(ctx context.Context, objects []*outlined, grain model.Grain, 
 	return s, nil
 }
 
-func (r *run) convict(ctx context.Context, o *outlined, rival string, reader *objectReader) error {
+func (r *run) convict(ctx context.Context, o *outlined, rival string, at int64, reader *objectReader) error {
 	if err := r.outline(ctx, r.locator, o, reader); err != nil || o.outcome != adoptable {
 		return err
 	}
@@ -173,7 +174,8 @@ func (r *run) convict(ctx context.Context, o *outlined, rival string, reader *ob
 	if rival == o.Key {
 		whose = "some of its rows have the same tags and time"
 	}
-	o.verdict = refusal(fmt.Sprintf("%s, which would overwrite each other: %s, or add --allow-repeats if only the last is to count", whose, advice(o.Key, rival, o.MaybeTags)))
+	o.verdict = refusal(fmt.Sprintf("%s, as at %s, which would overwrite each other: %s; if the times are local and the clocks went back then, convert them to UTC; "+
+		"or add --allow-repeats, which keeps only the last of such rows", whose, time.Unix(0, at).UTC().Format(time.RFC3339Nano), advice(o.Key, rival, o.MaybeTags)))
 	return nil
 }
 

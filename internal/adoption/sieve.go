@@ -34,6 +34,8 @@ type sieve struct {
 
 	// rivals has, for each object, one with which it overlaps, or -1. It is the object itself only if there is no other.
 	rivals []int
+	// overlaps has, for each object that has a rival, a time at which the two overlap.
+	overlaps []int64
 	// parents makes trees of the objects that overlap, directly or through others.
 	parents []int
 }
@@ -45,6 +47,7 @@ type entry struct {
 
 func newSieve(objects int, grain model.Grain, grow func(int64) bool) *sieve {
 	s := &sieve{grain: grain, seed: maphash.MakeSeed(), grow: grow, room: fewEntries, high: math.MaxUint64, horizon: math.MinInt64}
+	s.overlaps = make([]int64, objects)
 	for object := range objects {
 		s.rivals, s.parents = append(s.rivals, -1), append(s.parents, object)
 	}
@@ -93,15 +96,16 @@ func (s *sieve) settle() {
 			kept = append(kept, e)
 			continue
 		}
-		s.join(kept[last].object, e.object)
+		s.join(kept[last].object, e.object, e.Span.Min)
 		kept[last].Span.Max = max(kept[last].Span.Max, e.Span.Max)
 	}
 	s.entries = slices.DeleteFunc(kept, func(e entry) bool { return e.Span.Max < s.horizon })
 }
 
-func (s *sieve) join(a, b int) {
+func (s *sieve) join(a, b int, at int64) {
 	if a != b || s.rivals[a] < 0 {
 		s.rivals[a], s.rivals[b] = b, a
+		s.overlaps[a], s.overlaps[b] = at, at
 	}
 	s.parents[s.root(a)] = s.root(b)
 }

@@ -26,3 +26,13 @@ func TestASieveWithNoRoomStillFindsEachRepeat(t *testing.T) {
 		t.Errorf("%d passes with room for %d found the rivals %v", passes, s.room, s.rivals)
 	}
 }
+
+func TestASieveTellsWhenAnObjectRepeatsItself(t *testing.T) {
+	s := newSieve(1, model.ByPoint, func(int64) bool { return false })
+	for _, at := range []int64{5, 7, 9, 7} {
+		s.add(0, []model.Place{{Hash: 1, Span: model.Span{Min: at, Max: at}}})
+	}
+	if s.nextPass(); s.rivals[0] != 0 || s.overlaps[0] != 7 {
+		t.Errorf("its rival is %d, at %d", s.rivals[0], s.overlaps[0])
+	}
+}
