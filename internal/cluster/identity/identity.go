@@ -95,7 +95,8 @@ func holderOf(cert *x509.Certificate) (Holder, error) {
 		}
 	}
 	if err := h.validate(); err != nil {
-		return Holder{}, fmt.Errorf("certificate %.200q: %w", cert.Subject.String(), err)
+		return Holder{}, fmt.Errorf("certificate %.200q: %w; its subject must have its holder's name as CN, and as OU just one of the roles %v or some of the rights %v",
+			cert.Subject.String(), err, roles, rights)
 	}
 	return h, nil
 }

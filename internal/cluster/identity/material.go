@@ -83,10 +83,21 @@ func parse(f files) (*material, error) {
 		_, err = m.verify(chain, x509.ExtKeyUsageClientAuth)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", CertFile, err)
+		return nil, fmt.Errorf("%s: %w%s", CertFile, err, adviceOn(err))
 	}
 	m.holder, err = holderOf(m.pair.Leaf)
 	return m, err
+}
+
+// adviceOn is for the usual faults of a certificate that another authority has issued.
+func adviceOn(err error) string {
+	if _, unknown := errors.AsType[x509.UnknownAuthorityError](err); unknown {
+		return fmt.Sprintf("; put its authority in %s, and any intermediate certificates behind it in %s", CAFile, CertFile)
+	}
+	if invalid, is := errors.AsType[x509.CertificateInvalidError](err); is && invalid.Reason == x509.IncompatibleUsage {
+		return "; its extended key usage must include clientAuth, and for a node serverAuth too"
+	}
+	return ""
 }
 
 // verify checks a leaf, followed by its intermediates, against the authorities.
