@@ -51,7 +51,7 @@ type Client struct {
 
 	catalog   api.CatalogServiceClient
 	adoption  api.AdoptionServiceClient
-	transport *rpc.Transport
+	transport identity.Transport
 	routed    *router
 	// given holds the nodes of Config.URLs. Changes go to the same route, until a node names the writers.
 	given   *route
@@ -64,14 +64,15 @@ func New(cfg Config) (*Client, error) {
 	if len(cfg.URLs) == 0 {
 		return nil, errors.New("no node URL given")
 	}
+	build := func(config *tls.Config) identity.Transport { return rpc.NewTransport(config) }
+	c := &Client{given: &route{}, transport: build(cfg.TLS)}
 	if cfg.Credentials != "" {
 		credentials, err := identity.Load(cfg.Credentials)
 		if err != nil {
 			return nil, err
 		}
-		cfg.TLS = credentials.ClientTLS()
+		c.transport = credentials.Transport(build)
 	}
-	c := &Client{given: &route{}, transport: rpc.NewTransport(cfg.TLS)}
 	routed := &router{c.transport, strings.TrimSpace(cfg.Token), c.addWriters}
 	c.routed = routed
 	// Nodes are near, and gzip would cost more time than it saves.
@@ -84,7 +85,7 @@ func New(cfg Config) (*Client, error) {
 	c.catalog = api.NewCatalogServiceClient(routed, base, plain)
 	c.adoption = api.NewAdoptionServiceClient(routed, base, plain)
 	for _, text := range cfg.URLs {
-		u, err := parseURL(text, cfg.TLS != nil)
+		u, err := parseURL(text, cfg.TLS != nil || cfg.Credentials != "")
 		if err != nil {
 			return nil, err
 		}

@@ -2,6 +2,7 @@ package peers
 
 import (
 	"context"
+	"crypto/tls"
 	"net/http"
 
 	"connectrpc.com/connect"
@@ -30,7 +31,8 @@ func NewMembers(node *service.Service, credentials *identity.Credentials) Member
 	if credentials == nil {
 		return Members{node, &http.Client{Transport: rpc.NewTransport(nil)}, "http://"}
 	}
-	return Members{node, &http.Client{Transport: rpc.NewTransport(credentials.ClientTLS())}, "https://"}
+	transport := credentials.Transport(func(config *tls.Config) identity.Transport { return rpc.NewTransport(config) })
+	return Members{node, &http.Client{Transport: transport}, "https://"}
 }
 
 // Ask makes one call to a member, in this node's name.

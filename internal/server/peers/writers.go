@@ -2,6 +2,7 @@
 package peers
 
 import (
+	"crypto/tls"
 	"net/http"
 	"time"
 
@@ -26,12 +27,14 @@ type Writers struct {
 
 // NewWriters takes nil credentials on loopback without TLS.
 func NewWriters(node *service.Service, credentials *identity.Credentials) Writers {
-	transport := &http.Transport{IdleConnTimeout: connectionTimeout, TLSHandshakeTimeout: connectionTimeout}
-	w := Writers{Client: &http.Client{Transport: relay.Within(node, transport), Timeout: questionTimeout}, scheme: "http://"}
-	if credentials != nil {
-		transport.TLSClientConfig, w.scheme = credentials.ClientTLS(), "https://"
+	build := func(config *tls.Config) identity.Transport {
+		return &http.Transport{TLSClientConfig: config, IdleConnTimeout: connectionTimeout, TLSHandshakeTimeout: connectionTimeout}
 	}
-	return w
+	transport, scheme := build(nil), "http://"
+	if credentials != nil {
+		transport, scheme = credentials.Transport(build), "https://"
+	}
+	return Writers{Client: &http.Client{Transport: relay.Within(node, transport), Timeout: questionTimeout}, scheme: scheme}
 }
 
 // URL returns the base URL of the member at an address.
