@@ -22,6 +22,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/relay"
 	"github.com/tidewell-grid/keelson/internal/server"
+	"github.com/tidewell-grid/keelson/internal/server/intake"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/quota"
@@ -99,7 +100,8 @@ func (n *Node) assemble(member node.Config, credentials *identity.Credentials) (
 		network.Credentials, member.Revocations = credentials, credentials.Revocations()
 	}
 	member.Address, member.Network, member.Late = c.Advertise, network, n.budget.ObserveConsensusWait
-	member.Budget = n.budget
+	meter := &intake.Meter{}
+	member.Budget, member.Intake = n.budget, meter.Report
 	if n.consensus, err = node.Open(member); err != nil {
 		return err
 	}
@@ -116,7 +118,7 @@ func (n *Node) assemble(member node.Config, credentials *identity.Credentials) (
 	n.toWriter = relay.Forward(n.service, n.arrivals, credentials)
 	n.server = server.New(server.Config{
 		Version: c.Version, Node: n.service, Relay: n.relay, Bucket: n.transfers.As(transfer.Archive),
-		Traffic: traffic{n.store, n.transfers, &n.quota}, Credentials: credentials, Logger: c.Logger,
+		Traffic: traffic{n.store, n.transfers, &n.quota}, Intake: meter, Credentials: credentials, Logger: c.Logger,
 		Originals: n.transfers.As(transfer.Maintenance).For("adoption"), Location: n.store.Place().Location,
 	})
 	n.server.HandlePeers(peer.PathPrefix, network.Handler(n.consensus.Serve))

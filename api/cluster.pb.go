@@ -165,7 +165,12 @@ type Report struct {
 	BacklogFiles uint64 `protobuf:"varint,31,opt,name=backlog_files,json=backlogFiles,proto3" json:"backlog_files,omitempty"`
 	BacklogGrows bool   `protobuf:"varint,32,opt,name=backlog_grows,json=backlogGrows,proto3" json:"backlog_grows,omitempty"`
 	// The zone that it was started with, if any.
-	Zone          string `protobuf:"bytes,40,opt,name=zone,proto3" json:"zone,omitempty"`
+	Zone string `protobuf:"bytes,40,opt,name=zone,proto3" json:"zone,omitempty"`
+	// From a writer: the points that it has saved and refused in a second, as a mean over the last ten, rounded up.
+	PointsSaved   uint64 `protobuf:"varint,50,opt,name=points_saved,json=pointsSaved,proto3" json:"points_saved,omitempty"`
+	PointsRefused uint64 `protobuf:"varint,51,opt,name=points_refused,json=pointsRefused,proto3" json:"points_refused,omitempty"`
+	// Describes the senders whose writes the member has refused for a minute or more.
+	Refusal       string `protobuf:"bytes,52,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +334,27 @@ func (x *Report) GetBacklogGrows() bool {
 func (x *Report) GetZone() string {
 	if x != nil {
 		return x.Zone
+	}
+	return ""
+}
+
+func (x *Report) GetPointsSaved() uint64 {
+	if x != nil {
+		return x.PointsSaved
+	}
+	return 0
+}
+
+func (x *Report) GetPointsRefused() uint64 {
+	if x != nil {
+		return x.PointsRefused
+	}
+	return 0
+}
+
+func (x *Report) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
 	}
 	return ""
 }
@@ -1792,7 +1818,7 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"safeToStop\x12\x1f\n" +
 	"\bpriority\x18\a \x01(\rH\x00R\bpriority\x88\x01\x01\x124\n" +
 	"\x16critical_zones_without\x18\b \x03(\tR\x14criticalZonesWithoutB\v\n" +
-	"\t_priority\"\x9b\x05\n" +
+	"\t_priority\"\xff\x05\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04live\x18\x01 \x01(\bR\x04live\x123\n" +
 	"\asilence\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\asilence\x12#\n" +
@@ -1814,7 +1840,10 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"reads_fail\x18\x1e \x01(\bR\treadsFail\x12#\n" +
 	"\rbacklog_files\x18\x1f \x01(\x04R\fbacklogFiles\x12#\n" +
 	"\rbacklog_grows\x18  \x01(\bR\fbacklogGrows\x12\x12\n" +
-	"\x04zone\x18( \x01(\tR\x04zone\"\xe7\x01\n" +
+	"\x04zone\x18( \x01(\tR\x04zone\x12!\n" +
+	"\fpoints_saved\x182 \x01(\x04R\vpointsSaved\x12%\n" +
+	"\x0epoints_refused\x183 \x01(\x04R\rpointsRefused\x12\x18\n" +
+	"\arefusal\x184 \x01(\tR\arefusal\"\xe7\x01\n" +
 	"\bSettings\x12<\n" +
 	"\fdelete_grace\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\vdeleteGrace\x128\n" +
 	"\n" +

@@ -51,6 +51,7 @@ var scenes = map[string]func(*stage){
 	"operating/standby.md":               (*stage).openBesideASecondBucket,
 	"operating/lost-region.md":           (*stage).openWithStandby,
 	"operating/monitoring.md":            (*stage).openUnderTLS,
+	"operating/points-stop.md":           (*stage).openUnderTLS,
 	"operating/rehearse.md":              (*stage).openForRehearsal,
 	"operating/replace-the-authority.md": func(s *stage) { s.layOut(local.Config{Writers: 1}) },
 	"operating/README.md":                func(s *stage) { s.open(); s.kill("writer-2") },
@@ -143,6 +144,12 @@ var cues = map[string]func(*stage){
 	"Restart writer-1 with --delete-grace 1h.": func(s *stage) {
 		s.Node("writer-1").Flags = []string{"--delete-grace", "1h"}
 		s.check(s.Node("writer-1").Restart())
+	},
+	"The token is revoked, and the gateway goes on sending to a reader for a minute.": func(s *stage) {
+		s.run("echo gateway >> keelson-credentials/reader/revoked")
+		s.run(`while :; do curl -s --cacert keelson-credentials/admin/ca.crt -H "Authorization: Bearer $TOKEN" --data-binary 'wind power=1' ` +
+			s.Node("reader-1").URL() + "/write; sleep 1; done >/dev/null &")
+		time.Sleep(time.Minute)
 	},
 	"The rollup is whole up to the present again.": func(s *stage) {
 		present, everything := time.Now(), model.Selection{Table: "wind_1s", Span: model.AllTime()}

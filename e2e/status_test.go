@@ -2,12 +2,15 @@ package e2e_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -159,4 +162,19 @@ func TestPrometheusPagesWhenARollupMakesNoProgress(t *testing.T) {
 
 	c.awaitStatus(c.leader(), 3, "Nothing has landed for", "policy_late")
 	c.awaitPage("http://"+address+"/api/v1/query?query=ALERTS{alertstate=%22firing%22}", http.StatusOK, "KeelsonMaintenanceLate")
+
+	var dashboard struct {
+		Panels []struct{ Targets []struct{ Expr string } }
+	}
+	text, err := os.ReadFile("../deploy/grafana/health.json")
+	c.check(err)
+	c.check(json.Unmarshal(text, &dashboard))
+	needsMore := regexp.MustCompile(`standby|"refused"`) // This cluster has neither.
+	for _, panel := range dashboard.Panels {
+		for _, target := range panel.Targets {
+			if query := strings.NewReplacer("$job", "keelson", "$__rate_interval", "1m").Replace(target.Expr); !needsMore.MatchString(query) {
+				c.awaitPage("http://"+address+"/api/v1/query?query="+url.QueryEscape(query), http.StatusOK, `"value"`)
+			}
+		}
+	}
 }

@@ -69,6 +69,31 @@ groups:
           summary: "The bucket fails the uploads of {{ $labels.instance }}, and so the points that are sent to it."
           runbook: docs/operating/bucket-down.md
 
+      - alert: KeelsonWritesRefused
+        expr: max by (job, sender) (keelson_writes_refused_seconds)
+        labels: {severity: page}
+        annotations:
+          summary: "Most of what {{ $labels.sender }} writes, in all or to one table, is refused. Its points may be lost."
+          runbook: docs/operating/points-stop.md
+
+      # A table's pace is the most times in an hour that its newest point has moved on. Loading old data sets no pace.
+      - record: table:keelson_recent_point_timestamp_seconds
+        expr: max by (job, table) (keelson_newest_point_timestamp_seconds) > time() - 3600
+      - record: table:keelson_advances_an_hour
+        expr: changes(table:keelson_recent_point_timestamp_seconds[1h])
+
+      - alert: KeelsonTableSilent
+        # It has missed three of its usual writes, and ten minutes. After a day its pace is forgotten, and the alert ends.
+        expr: |
+          time() - max by (job, table) (keelson_newest_point_timestamp_seconds)
+            > clamp_min(3 * 3600 / (max_over_time(table:keelson_advances_an_hour[1d]) >= 4), 600)
+          unless changes(table:keelson_recent_point_timestamp_seconds[10m]) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Table {{ $labels.table }} took points regularly, and its newest is {{ $value | humanizeDuration }} old."
+          runbook: docs/operating/points-stop.md
+
       - alert: KeelsonMaintenanceStuck
         expr: max by (job) (keelson_problems{kind="maintenance_stuck"} and on (job, instance) (keelson_is_leader == 1)) > 0
         for: 5m

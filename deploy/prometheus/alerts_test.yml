@@ -155,3 +155,38 @@ tests:
       - expr: count by (standby) (ALERTS{alertname="KeelsonStandbyBehind", alertstate="firing"})
         eval_time: 5m
         exp_samples: [{labels: '{standby="north"}', value: 1}]
+
+  - name: a sender that two nodes refuse pages once
+    interval: 1m
+    input_series:
+      - {series: 'keelson_writes_refused_seconds{job="k", instance="w1", sender="gateway"}', values: _ 60+60x3 stale}
+      - {series: 'keelson_writes_refused_seconds{job="k", instance="r1", sender="gateway"}', values: _ 60+60x3 stale}
+    alert_rule_test:
+      - alertname: KeelsonWritesRefused
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {job: k, sender: gateway, severity: page}
+            exp_annotations: {summary: "Most of what gateway writes, in all or to one table, is refused. Its points may be lost.", runbook: docs/operating/points-stop.md}
+      - {alertname: KeelsonWritesRefused, eval_time: 6m}
+
+  - name: a table that falls silent pages by its own pace, and one that is idle, late, rare or being loaded does not
+    interval: 1m
+    input_series:
+      # Both stop at minute 120.
+      - {series: 'keelson_newest_point_timestamp_seconds{job="k", instance="w1", table="each_minute"}', values: 0+60x120 7200x40}
+      - {series: 'keelson_newest_point_timestamp_seconds{job="k", instance="w1", table="each_ten"}', values: 0x9 600x9 1200x9 1800x9 2400x9 3000x9 3600x9 4200x9 4800x9 5400x9 6000x9 6600x9 7200x40}
+      # A writer that is cut off has an old state.
+      - {series: 'keelson_newest_point_timestamp_seconds{job="k", instance="w1", table="steady"}', values: 0+60x160}
+      - {series: 'keelson_newest_point_timestamp_seconds{job="k", instance="w2", table="steady"}', values: 0+60x30 1800x130}
+      - {series: 'keelson_newest_point_timestamp_seconds{job="k", instance="w1", table="late"}', values: -1200+60x160}
+      - {series: 'keelson_newest_point_timestamp_seconds{job="k", instance="w1", table="hourly"}', values: 0x59 3600x59 7200x40}
+      - {series: 'keelson_newest_point_timestamp_seconds{job="k", instance="w1", table="idle"}', values: -9000000x160}
+      - {series: 'keelson_newest_point_timestamp_seconds{job="k", instance="w1", table="loaded"}', values: -9000000+9000x60 -8460000x100}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="KeelsonTableSilent"}', eval_time: 129m, exp_samples: []}
+      - expr: count by (table) (ALERTS{alertname="KeelsonTableSilent", alertstate="firing"})
+        eval_time: 132m
+        exp_samples: [{labels: '{table="each_minute"}', value: 1}]
+      - expr: count by (table) (ALERTS{alertname="KeelsonTableSilent", alertstate="firing"})
+        eval_time: 152m
+        exp_samples: [{labels: '{table="each_minute"}', value: 1}, {labels: '{table="each_ten"}', value: 1}]

@@ -52,6 +52,8 @@ type Config struct {
 	CPUTime func() time.Duration
 	// Late, if set, is told at each tick for how long the Raft loop was kept from it. It must not block.
 	Late func(time.Duration)
+	// Intake, if set, says what the node reports of the points that are sent to it. It must not block.
+	Intake func(now time.Time) roster.Intake
 	// Uptime, if set, is machine.Uptime.
 	Uptime func() (boot string, up time.Duration)
 	// Locate, if set, is machine.Locate.
@@ -121,6 +123,9 @@ func (c Config) withDefaults() Config {
 	c.Tail = cmp.Or(c.Tail, voter.TailWithin(c.Budget.Heap()))
 	if c.Late == nil {
 		c.Late = func(time.Duration) {}
+	}
+	if c.Intake == nil {
+		c.Intake = func(time.Time) roster.Intake { return roster.Intake{} }
 	}
 	if c.CPUTime == nil {
 		c.CPUTime = func() time.Duration { return 0 }

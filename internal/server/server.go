@@ -3,6 +3,7 @@
 package server
 
 import (
+	"cmp"
 	"log/slog"
 	"net/http"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/server/admin"
 	"github.com/tidewell-grid/keelson/internal/server/admit"
 	"github.com/tidewell-grid/keelson/internal/server/health"
+	"github.com/tidewell-grid/keelson/internal/server/intake"
 	"github.com/tidewell-grid/keelson/internal/server/peers"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
@@ -32,8 +34,9 @@ type Config struct {
 	// Originals is the bucket as an adoption reads it, and Location the cluster's place there.
 	Originals bucket.Store
 	Location  bucket.Location
-	// Traffic may be nil.
+	// Traffic and Intake may be nil.
 	Traffic health.Traffic
+	Intake  *intake.Meter
 	// Credentials is nil on loopback without TLS, where every local program has every right.
 	Credentials *identity.Credentials
 	// Relay is set on a reader or compactor that has credentials.
@@ -51,6 +54,7 @@ type Server struct {
 	gate    *admit.Gate
 	guard   access.Guard
 	monitor *health.Monitor
+	intake  *intake.Meter
 	members peers.Members
 	asker   peers.Writers
 
@@ -63,10 +67,11 @@ type Server struct {
 // New returns a server with Keelson's own routes.
 func New(cfg Config) *Server {
 	writers := peers.NewWriters(cfg.Node, cfg.Credentials)
+	meter := cmp.Or(cfg.Intake, &intake.Meter{})
 	s := &Server{
-		node: cfg.Node, relay: cfg.Relay, credentials: cfg.Credentials, logger: cfg.Logger, asker: writers,
+		node: cfg.Node, relay: cfg.Relay, credentials: cfg.Credentials, logger: cfg.Logger, asker: writers, intake: meter,
 		gate: admit.New(cfg.Node.Budget()), guard: access.NewGuard(cfg.Credentials), members: peers.NewMembers(cfg.Node, cfg.Credentials),
-		monitor: health.New(health.Config{Version: cfg.Version, Node: cfg.Node, Writers: writers, Bucket: cfg.Bucket, Traffic: cfg.Traffic, Credentials: cfg.Credentials}),
+		monitor: health.New(health.Config{Version: cfg.Version, Node: cfg.Node, Writers: writers, Bucket: cfg.Bucket, Traffic: cfg.Traffic, Intake: meter, Credentials: cfg.Credentials}),
 		mux:     http.NewServeMux(), listings: listings{open: map[string]*openListing{}}, served: newServed(),
 	}
 
@@ -115,6 +120,9 @@ func (s *Server) handle(pattern string, right model.Right, guard access.Guard, h
 		handler = s.gate.GuardRPC(needed, handler)
 	}
 	handler = s.authorize(guard, needed, relay.AwaitStart(s.node, handler))
+	if right == model.IngestRight {
+		handler = s.countPoints(handler)
+	}
 	s.mux.Handle(pattern, promhttp.InstrumentHandlerDuration(s.served.MustCurryWith(prometheus.Labels{"route": pattern}), handler))
 }
 

@@ -93,10 +93,22 @@ func TestLatenessRisesWithNoLeader(t *testing.T) {
 	}
 }
 
-func TestTheAlertsUseMetricsThatExist(t *testing.T) {
+// startWithEveryMetric brings about what some metrics need in order to be exported.
+func startWithEveryMetric(t *testing.T, table string) *rig {
 	r := start(t)
-	r.setRollup("wind")
+	r.setRollup(table)
+	r.add(table, 1)
 	r.addStandby("north")
+	r.refuseForAMinute("gateway", "it is revoked")
+	r.await("the tables are weighed, and a request is counted", func() bool {
+		exported := r.scrape()
+		return strings.Contains(exported, "keelson_newest_point") && strings.Contains(exported, "keelson_request_seconds")
+	})
+	return r
+}
+
+func TestTheAlertsUseMetricsThatExist(t *testing.T) {
+	r := startWithEveryMetric(t, "wind")
 	exported := r.scrape()
 	rules, err := os.ReadFile(alertsDir + "alerts.yml")
 	r.check(err)
@@ -116,8 +128,7 @@ func TestTheAlertsUseMetricsThatExist(t *testing.T) {
 
 func TestPromtoolAcceptsTheMetricsAndTheAlerts(t *testing.T) {
 	need.Program(t, "promtool")
-	r := start(t)
-	r.setRollup(`wind "north"`)
+	r := startWithEveryMetric(t, `wind "north"`)
 	lint := exec.Command("promtool", "check", "metrics")
 	lint.Stdin = strings.NewReader(r.scrape())
 	for _, cmd := range []*exec.Cmd{lint, exec.Command("promtool", "test", "rules", alertsDir+"alerts_test.yml")} {

@@ -57,6 +57,7 @@ func (in *Service) handler(d *dialect) http.HandlerFunc {
 		if err != nil {
 			// A client that is still sending would see a reset connection in place of the answer. The deadline bounds this.
 			discard(r.Body)
+			noteFailure(r.Context(), d.failureOf(err))
 			d.writeError(w, err)
 			return
 		}
@@ -124,6 +125,7 @@ func (in *Service) saveLines(client context.Context, lines text, o options) erro
 		if err != nil {
 			return err
 		}
+		noteLines(client, batch)
 		switch again, err := followExport(batch, &parser, &o); {
 		case err != nil:
 			return err

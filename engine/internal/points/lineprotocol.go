@@ -69,6 +69,8 @@ type Batch struct {
 	Taken, Refused int
 	// Closed counts the refused lines that were sound, and that a table's door turned away.
 	Closed int
+	// Counts tells of the sound lines by table. That of a text in parts may name a table several times.
+	Counts []TableCount
 	// Flawed counts the lines that were taken, but not just as they were sent.
 	Flawed int
 	// Named describes the first of the refused and the flawed lines.
@@ -134,6 +136,7 @@ func (p *Parser) parse(text []byte, part Bounds, tables int) (_ Batch, length in
 		}
 	}
 	p.line, p.export = line{}, s.export
+	p.batch.Counts = p.counts()
 	return p.batch, s.at
 }
 
@@ -269,6 +272,7 @@ func (p *Parser) take(l *line) error {
 	}
 	p.last = t
 	if err := t.door(l.time); err != nil {
+		t.closed.add(err)
 		return err
 	}
 	before := t.width()

@@ -54,6 +54,7 @@ func (b *Batch) Count(part Batch) {
 	b.Refused += part.Refused
 	b.Closed += part.Closed
 	b.Flawed += part.Flawed
+	b.Counts = append(b.Counts, part.Counts[:min(len(part.Counts), maxCounts-len(b.Counts))]...)
 	b.Named = append(b.Named, part.Named[:min(len(part.Named), maxNamed-len(b.Named))]...)
 	b.Unread = part.Unread
 	b.Untimed = b.Untimed || part.Untimed

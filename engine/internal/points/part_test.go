@@ -3,6 +3,7 @@ package points
 import (
 	"math"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -35,8 +36,23 @@ func TestPartsAreReadAsTheWholeIs(t *testing.T) {
 			got.Count(part)
 			text = text[length:]
 		}
+		got.Counts, want.Counts = byTable(got.Counts), byTable(want.Counts)
 		if !reflect.DeepEqual(got, want) {
 			t.Fatalf("in parts %+v, and whole %+v", got, want)
 		}
 	})
+}
+
+// byTable adds up the counts of each table, and puts them in order.
+func byTable(counts []TableCount) (sums []TableCount) {
+	slices.SortStableFunc(counts, func(a, b TableCount) int { return strings.Compare(a.Table, b.Table) })
+	for _, count := range counts {
+		if last := len(sums) - 1; last >= 0 && sums[last].Table == count.Table {
+			sums[last].Taken += count.Taken
+			sums[last].Closed += count.Closed
+		} else {
+			sums = append(sums, count)
+		}
+	}
+	return sums
 }

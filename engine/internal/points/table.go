@@ -13,6 +13,7 @@ type table struct {
 	recent   []*field
 	series   []byte
 	template template
+	closed   turnedAway
 }
 
 type field struct {

@@ -62,6 +62,9 @@ type Config struct {
 // Core is a learner. It has one user at a time.
 type Core struct {
 	Config
+	// Refusal is set directly, and only passed on. It is as in roster.Intake.
+	Refusal string
+
 	now   time.Time
 	awake time.Duration
 

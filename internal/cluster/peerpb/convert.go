@@ -90,12 +90,12 @@ func NewCondition(c roster.Condition) *Condition {
 	if c == (roster.Condition{}) {
 		return nil
 	}
-	return &Condition{Bucket: uint32(c.Bucket), Backlog: c.Backlog, BacklogGrows: c.BacklogGrows}
+	return &Condition{Bucket: uint32(c.Bucket), Backlog: c.Backlog, BacklogGrows: c.BacklogGrows, Refusal: clip(c.Refusal, maxRefusalBytes)}
 }
 
 // Model is the inverse of NewCondition.
 func (c *Condition) Model() roster.Condition {
-	return roster.Condition{Bucket: roster.Reach(c.GetBucket()), Backlog: c.GetBacklog(), BacklogGrows: c.GetBacklogGrows()}
+	return roster.Condition{Bucket: roster.Reach(c.GetBucket()), Backlog: c.GetBacklog(), BacklogGrows: c.GetBacklogGrows(), Refusal: clip(c.GetRefusal(), maxRefusalBytes)}
 }
 
 // NewHealth returns the wire form of a writer's health.
@@ -112,6 +112,7 @@ func (h *Health) Model() roster.Health {
 const (
 	maxVersionBytes = 128
 	maxHoldupBytes  = 512
+	maxRefusalBytes = 512
 )
 
 func clip(text string, limit int) string {
@@ -129,6 +130,19 @@ func NewFaults(f roster.Faults) *Faults {
 // Model is the inverse of NewFaults.
 func (f *Faults) Model() roster.Faults {
 	return roster.Faults{Uploads: f.GetUploads(), Ledger: f.GetLedger(), Throttled: f.GetThrottled(), Holdup: clip(f.GetHoldup(), maxHoldupBytes)}
+}
+
+// NewIntake returns the wire form of a writer's intake, which is nil for none.
+func NewIntake(i roster.Intake) *Intake {
+	if i == (roster.Intake{}) {
+		return nil
+	}
+	return &Intake{Saved: i.Saved, Refused: i.Refused, Refusal: clip(i.Refusal, maxRefusalBytes)}
+}
+
+// Model is the inverse of NewIntake.
+func (i *Intake) Model() roster.Intake {
+	return roster.Intake{Saved: i.GetSaved(), Refused: i.GetRefused(), Refusal: clip(i.GetRefusal(), maxRefusalBytes)}
 }
 
 // NewBuild returns the wire form of a build.

@@ -18,7 +18,7 @@ func (c *Core) Status() roster.Status {
 		Tolerance: c.quorums.Spare(c.live), Fleet: c.fleet.Reports(), Archive: c.archiveStatus(), Census: c.fleet.Census(),
 		Near: map[uint64]roster.Report{c.Self.ID: {
 			Live: c.live(c.Self.ID), Applied: c.applied.Index, Staleness: c.staleness(), Health: c.Lead.Peak(), Build: c.Build, Settings: c.Settings,
-			Leaving: c.leaving, Faults: c.peers.faults, EpochInDoubt: !c.Epoch.Standing().Confirms(), Zone: c.Zone,
+			Leaving: c.leaving, Faults: c.peers.faults, EpochInDoubt: !c.Epoch.Standing().Confirms(), Zone: c.Zone, Intake: c.Intake,
 		}},
 	}
 	if self, ok := c.roster.Member(c.Self.ID); ok {
@@ -35,7 +35,7 @@ func (c *Core) Status() roster.Status {
 				Live: p.live(), Silence: c.awake - p.heard, Applied: p.pulse.GetApplied(), Staleness: time.Duration(p.pulse.GetStaleness()),
 				Health: p.pulse.GetHealth().Model(), Build: p.pulse.GetBuild().Model(), Settings: roster.SettingsFromProto(p.pulse.GetSettings()),
 				Leaving: p.pulse.GetLeaving(), Unheard: p.pulse.GetUnheard(), CutFor: p.pulsed - p.linked, Faults: p.pulse.GetFaults().Model(),
-				EpochInDoubt: p.pulse.GetEpochInDoubt(), Zone: p.pulse.GetZone(), Full: p.pulse.GetFull(),
+				EpochInDoubt: p.pulse.GetEpochInDoubt(), Zone: p.pulse.GetZone(), Full: p.pulse.GetFull(), Intake: p.pulse.GetIntake().Model(),
 			}
 		}
 	}

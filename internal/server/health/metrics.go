@@ -37,6 +37,10 @@ func (c *statusCollector) Collect(ch chan<- prometheus.Metric) {
 	out.archive(status)
 	out.standbys(status)
 	out.maintenance(status)
+	out.points(c.monitor.intake, status.Time.AsTime())
+	if view := c.monitor.node.Replica().View(); view != nil && status.Role == string(model.Writer) {
+		out.sizes(c.monitor.scale.weigh(view))
+	}
 	if credentials := c.monitor.credentials; credentials != nil {
 		out.gauge("certificate_expiry_timestamp_seconds", "When this node's certificate expires.", float64(credentials.Expires().Unix()))
 	}

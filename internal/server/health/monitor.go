@@ -2,11 +2,14 @@
 package health
 
 import (
+	"cmp"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
 	"github.com/tidewell-grid/keelson/internal/node/service"
+	"github.com/tidewell-grid/keelson/internal/server/intake"
 	"github.com/tidewell-grid/keelson/internal/server/peers"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
@@ -26,9 +29,10 @@ type Config struct {
 	Version string
 	Node    *service.Service
 	Writers peers.Writers
-	// Bucket, Traffic and Credentials may be nil.
+	// Bucket, Traffic, Intake and Credentials may be nil.
 	Bucket      bucket.Store
 	Traffic     Traffic
+	Intake      *intake.Meter
 	Credentials *identity.Credentials
 }
 
@@ -38,7 +42,9 @@ type Monitor struct {
 	node        *service.Service
 	traffic     Traffic
 	credentials *identity.Credentials
+	intake      *intake.Meter
 	surveyor    surveyor
+	scale       scale
 	news        writerNews
 	standbys    standbyNews
 }
@@ -46,7 +52,7 @@ type Monitor struct {
 // New returns the monitor of a node.
 func New(cfg Config) *Monitor {
 	return &Monitor{
-		version: cfg.Version, node: cfg.Node, traffic: cfg.Traffic, credentials: cfg.Credentials,
+		version: cfg.Version, node: cfg.Node, traffic: cfg.Traffic, credentials: cfg.Credentials, intake: cmp.Or(cfg.Intake, &intake.Meter{}),
 		news: writerNews{writers: cfg.Writers}, standbys: standbyNews{store: cfg.Bucket},
 	}
 }

@@ -46,6 +46,7 @@ const (
 	bucketThrottled  = "bucket_throttled"
 	bucketQuota      = "bucket_quota"
 	archiveBehind    = "archive_behind"
+	writesRefused    = "writes_refused"
 	standbyBehind    = "standby_behind"
 	readersLost      = "readers_lost"
 	compactorsLost   = "compactors_lost"
@@ -70,7 +71,7 @@ const (
 )
 
 var problemKinds = []string{
-	noLeader, noLedger, notReady, stale, writerDown, writerStalled, linkDown, writersSick, zoneCritical, bucketDown, bucketFails, bucketThrottled, bucketQuota, archiveBehind, standbyBehind, readersLost, compactorsLost, mergesBehind, memoryShort, overloaded,
+	noLeader, noLedger, notReady, stale, writerDown, writerStalled, linkDown, writersSick, zoneCritical, bucketDown, bucketFails, bucketThrottled, bucketQuota, archiveBehind, writesRefused, standbyBehind, readersLost, compactorsLost, mergesBehind, memoryShort, overloaded,
 	halted, maintenanceStuck, policyLate, jobParked, deleteLate, collectionLate, sweepHeld, mixedTable, mergesRefused, manyTables, clockBehind, clockWrong, settingsDiffer, badCredentials, unfinished,
 }
 
@@ -103,6 +104,7 @@ func (p *problems) add(kind, format string, args ...any) {
 func (m *Monitor) withProblems(status *api.GetStatusResponse) *api.GetStatusResponse {
 	status.Problems = append(ProblemsOf(status), m.credentialProblems(status.Time.AsTime())...)
 	status.Problems = append(status.Problems, m.quotaProblems()...)
+	(*problems)(&status.Problems).inRefusals(status.Name, m.intake.Refusals(status.Time.AsTime()))
 	if view := m.node.Replica().View(); view != nil {
 		if !view.Roster().Formed {
 			// Until it has formed, the cluster waits for its writers, and not for the bucket.
@@ -141,6 +143,7 @@ func ProblemsOf(status *api.GetStatusResponse) []*api.Problem {
 	found.inQuorum(status.Members)
 	found.inWriters(status)
 	found.inArchive(status)
+	found.inOthersRefusals(status)
 	found.inStandbys(status)
 	found.inLearners(status)
 	found.inLearnersWork(status)

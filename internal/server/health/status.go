@@ -131,6 +131,7 @@ func reportOf(role model.Role, r roster.Report, furthest uint64) *api.Report {
 		AppliedIndex: r.Applied, Lag: furthest - r.Applied, Staleness: api.StalenessOf(r.Staleness),
 	}
 	report.ReadsFail, report.BacklogFiles, report.BacklogGrows = r.Condition.Bucket == roster.Lacking, r.Condition.Backlog, r.Condition.BacklogGrows
+	report.PointsSaved, report.PointsRefused, report.Refusal = r.Intake.Saved, r.Intake.Refused, cmp.Or(r.Intake.Refusal, r.Condition.Refusal)
 	if h := r.Health; role == model.Writer {
 		report.Health = &api.Health{Cpu: h.CPU, Disk: h.Disk, Bucket: h.Bucket, Load: h.Load}
 		report.Settings, report.Leaving, report.EpochInDoubt = settingsOf(r.Settings), r.Leaving, r.EpochInDoubt

@@ -9,7 +9,8 @@ import { laneOf } from "./landings.js";
  * @typedef {import("./elements.js").Content} Content
  * @typedef {import("./elements.js").Tone} Tone
  * @typedef {{cpu?: number, disk?: number, bucket?: number, load?: number, sick?: string}} Health
- * @typedef {{live?: boolean, silence?: string, lag?: string, staleness?: string, health?: Health, leaving?: boolean, readsFail?: boolean, zone?: string}} Report
+ * @typedef {{live?: boolean, silence?: string, lag?: string, staleness?: string, health?: Health, leaving?: boolean, readsFail?: boolean, zone?: string,
+ *   pointsSaved?: string, pointsRefused?: string}} Report
  * @typedef {{name: string, role: string, address: string, voter?: boolean, safeToStop?: boolean, report?: Report}} Member
  * @typedef {{term: string, leader: string, reason?: string, since: string, until?: string, gaps?: {since: string, until: string}[]}} Term
  * @typedef {{kind: string, table: string, keep?: string, into?: string, window?: string, paused?: boolean, late?: string, heldBackBy?: string, awaitsTakeBack?: boolean}} Policy
@@ -112,10 +113,27 @@ function archive({ archive }) {
  * @type {(s: Status) => HTMLElement[]}
  */
 function standbys({ standbys = [] }) {
+  if (standbys.length === 0) return [figure("Standby", "none", "no copy in a second region", "")];
   return standbys.map(({ name, index, lag }) => {
     const behind = seconds(lag);
     return figure("Standby behind by", index ? duration(behind) : "no copy yet", name, behind > 60 ? "bad" : behind > 10 || !index ? "warn" : "");
   });
+}
+
+/**
+ * A write that is turned away unread has no count of points, so its sender is named instead.
+ * @type {(s: Status) => HTMLElement[]}
+ */
+function points({ members = [], problems = [], failureTolerance }) {
+  if (failureTolerance === undefined) return [figure("Points a second", "unknown", "no news of the writers", "warn")];
+  const reports = members.flatMap((m) => (m.role === "writer" && m.report?.live ? m.report : []));
+  const saved = reports.reduce((sum, r) => sum + Number(r.pointsSaved ?? 0), 0);
+  const refused = reports.reduce((sum, r) => sum + Number(r.pointsRefused ?? 0), 0);
+  const lasting = problems.some((p) => p.kind === "writes_refused");
+  return [
+    figure("Points a second", count(saved), `through ${reports.filter((r) => r.pointsSaved).length} of ${reports.length} live writers`, ""),
+    figure("Refused a second", lasting && refused === 0 ? "whole writes" : count(refused), lasting ? "the sender is named above" : "no sender is shut out", lasting ? "bad" : refused > 0 ? "warn" : ""),
+  ];
 }
 
 /** @type {Panel} */
@@ -126,6 +144,7 @@ function figures(s, entriesPerSecond) {
   return [
     figure("Leader", s.leader ?? "none", `term ${count(s.term)}` + (s.leader && term ? `, for ${duration(between(term.since, s.time))}` : ""), s.leader ? "accent" : "bad"),
     tolerance(s),
+    ...points(s),
     figure("Work is late by", !policy ? "–" : isLate(policy) || s.policies?.every((p) => p.late) ? duration(seconds(policy.late)) : "unknown", policy ? `${policy.kind} of ${policy.table}` : "no policy is set",
       policy && isLate(policy) ? punctuality(policy) : ""),
     ...archive(s),

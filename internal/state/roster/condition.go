@@ -6,6 +6,8 @@ type Condition struct {
 	// Backlog counts the files that a compactor would merge now, and has not begun on.
 	Backlog      uint64
 	BacklogGrows bool
+	// Refusal is as in Intake.
+	Refusal string
 }
 
 // Reach says whether a learner can read the bucket. A learner tests that only when there is cause, so it is mostly Untested.

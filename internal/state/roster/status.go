@@ -75,6 +75,8 @@ type Report struct {
 	EpochInDoubt bool
 	// Full is set while the catalog fills its memory. Only the other writers are told.
 	Full bool
+	// Intake too is told only to the other writers.
+	Intake Intake
 }
 
 // Faults is what fails on a writer that may be healthy by every strain.
