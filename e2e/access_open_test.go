@@ -41,15 +41,6 @@ func TestAReaderCannotUseATokenThatItWasShown(t *testing.T) {
 	known.Bug(t, taken(err))
 }
 
-func TestOneSenderCannotKeepAnotherOutOfItsTable(t *testing.T) {
-	need.Long(t)
-	c := start(t, local.Config{Writers: 1, TLS: true})
-	_, err := c.tokenClient(model.IngestRight, c.leader()).Commit(c.ctx(), adding(foreignFile("wind", time.Now())))
-	c.check(err)
-	c.check(c.postLines(c.ctx(), c.leader(), "sun power=1"))
-	known.Bug(t, c.postLines(c.ctx(), c.leader(), "wind power=1"))
-}
-
 func TestARevocationReachesANodeThatMissedTheFile(t *testing.T) {
 	need.Long(t)
 	c := start(t, local.Config{Writers: 1, Readers: 1, TLS: true})

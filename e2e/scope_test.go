@@ -7,11 +7,14 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 
+	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
@@ -101,5 +104,41 @@ func TestTheLastReleaseRefusesATokenWithAScope(t *testing.T) {
 		if status, answer := c.callWith(relabelled, http.MethodGet, c.leader().URL()+"/query?q=SHOW+SERIES", ""); status != want {
 			t.Errorf("relabelled, with %q: got %d %s", scope, status, answer)
 		}
+	}
+}
+
+func TestOneSenderCannotKeepAnotherOutOfItsTable(t *testing.T) {
+	need.Long(t)
+	c := start(t, local.Config{Writers: 1, TLS: true})
+	token := c.issue("token", "solar", "--right", "ingest", "--table", "sun*", "--max-tables", "3")
+	sender, err := client.New(client.Config{URLs: local.URLs(c.Nodes()), TLS: c.outsider(), Token: token})
+	c.check(err)
+	defer sender.Close()
+	if _, err := sender.Commit(c.ctx(), adding(foreignFile("wind", time.Now()))); model.ReasonOf(err) != model.Denied {
+		t.Errorf("a file for another's table: got %v", err)
+	}
+	send := func(lines string) (status int) {
+		status, _ = c.callWith(token, http.MethodPost, c.leader().URL()+"/write?db=solar", lines)
+		return status
+	}
+	if first, own := send("wind kw=1"), send("sun kw=1"); first != http.StatusBadRequest || own != http.StatusNoContent {
+		t.Errorf("another's table gave %d, and its own %d", first, own)
+	}
+	var flood sync.WaitGroup
+	for i := range 8 {
+		flood.Go(func() { send(fmt.Sprintf("sun_%[1]da kw=1\nsun_%[1]db kw=1\nsun_%[1]dc kw=1", i)) })
+	}
+	flood.Wait()
+	if status := send("sun kw=2"); status != http.StatusNoContent {
+		t.Errorf("at its limit, a table that it has gave %d", status)
+	}
+	c.write("wind", readings(hoursAgo(1), 1))
+	c.leader().Kill()
+	c.check(c.Nodes()[0].Start())
+	if status := send("sun_later kw=1"); status != http.StatusBadRequest {
+		t.Errorf("after a restart, a further table gave %d", status)
+	}
+	if tables, err := c.client().Tables(c.ctx()); err != nil || len(tables) != 4 {
+		t.Errorf("the tables are %v, %v", tables, err)
 	}
 }

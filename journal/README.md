@@ -132,6 +132,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [Serving InfluxQL](influxql.md): Why InfluxQL, and why InfluxDB's own evaluator?
 - [A field of several types](mixed-types.md): Which type does a column get, and why did that depend on how it was read?
 - [Evaluating InfluxQL](influxql-levels.md): Why did InfluxDB's builder have to go, and what is left of its evaluator?
+- [A token's scope](scopes.md): Where is it kept, so that no statement, cache or message gets past it?
 - [Steps where the clocks change](time-zones.md): Where does Keelson differ from InfluxDB on purpose?
 - [Raw points in vectors, and tables of any size](tables.md): How is a condition tested without gathering points, and how does an export stay within memory?
 - [Finding the series of years of files](series-digest.md): How is `SHOW TAG VALUES` answered without reading every file?

@@ -154,7 +154,9 @@ Two senders have the ingest right, which names no table. One begins a table with
 To take both would let points overwrite each other or make them unreadable, so one is refused, and in one of the histories that is the owner. To decide it, the cluster must be told beforehand whose a name is, which would be a new feature.
 
 A second model agrees, but that proves only that one of the two is refused. It does not cover the room for tables and schemas: a share for each credential would protect the others, and is a feature too, since the log does not say who made a table.
-Nor must the loser drop its points. A refusal that clients retry would keep them for a while, but would hold up that client's other tables behind a batch that can never be saved. Nothing was built.
+Nor must the loser drop its points. A refusal that clients retry would keep them for a while, but would hold up that client's other tables behind a batch that can never be saved.
+
+[A scope](scopes.md) has since given the cluster that word. Two senders that are both given a name still share it.
 
 ## A token that a reader was shown
 

@@ -13,6 +13,8 @@ type Scope struct {
 	Tables []string `json:"tables,omitempty"`
 	// Tags holds those that a series must all carry.
 	Tags map[string]string `json:"tags,omitempty"`
+	// MaxTables, unless it is zero, is how many of the Tables there may be. No write of the caller begins a further one.
+	MaxTables int `json:"maxTables,omitempty"`
 }
 
 // IsZero reports whether the scope leaves out nothing.
@@ -36,6 +38,9 @@ func (s Scope) SeriesKey() string {
 
 // Validate returns an Invalid refusal for a name that no table or tag can have.
 func (s Scope) Validate() error {
+	if s.MaxTables < 0 || s.MaxTables > 0 && len(s.Tables) == 0 {
+		return Refuse(Invalid, "a limit on tables must be above zero, and needs the tables that it counts")
+	}
 	for _, pattern := range s.Tables {
 		if err := ValidateTable(pattern); err != nil {
 			return err

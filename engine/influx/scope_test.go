@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -14,7 +13,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson"
-	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/patch"
@@ -207,40 +205,36 @@ func TestTheModelOfScopesCatchesPlantedBugs(t *testing.T) {
 // so the scope's names are sought in every file. It counts the requests of the first statement of each kind.
 func BenchmarkScope(b *testing.B) {
 	for _, turbines := range []int{200, fleet} {
-		c := startCluster(b)
-		for minute := range 60 {
-			lines := []string{fmt.Sprintf("m,farm=f0,turbine=t0 price=1 %d", minute*60_000)}
-			for n := range turbines {
-				lines = append(lines, fmt.Sprintf("m,farm=f%d,turbine=t%d power=%d.25 %d", n/100, n, n, minute*60_000))
-			}
-			c.write(lines...)
-		}
 		for _, panel := range [][2]string{
 			{"panel", "SELECT mean(power) FROM m WHERE time >= 0 AND time < 1h%s GROUP BY time(10m), turbine"},
 			{"values", "SHOW TAG VALUES FROM m WITH KEY = turbine WHERE time >= 0%s"},
 		} {
-			for _, how := range slices.Sorted(maps.Keys(farmOf)) {
-				b.Run(fmt.Sprint(turbines, "/", panel[0], "/", how), func(b *testing.B) {
-					reader, condition := farmOf[how](c.addReader(0))
-					statement, before := fmt.Sprintf(panel[1], condition), c.gets.Load()
-					if got := reader.askWith(statement, api.LinearizableHeader, "true"); len(got.Series) == 0 {
-						b.Fatal(got.Error)
-					}
-					gets := c.gets.Load() - before
-					for b.Loop() {
-						reader.send(http.MethodPost, "/query?epoch=ms", "q="+url.QueryEscape(statement))
-					}
-					b.ReportMetric(float64(gets), "cold-GETs")
-				})
-			}
+			b.Run(fmt.Sprint(turbines, "/", panel[0], "/condition"), func(b *testing.B) {
+				benchmarkFarm(b, turbines, model.Scope{}, fmt.Sprintf(panel[1], " AND farm = 'f1'"))
+			})
+			b.Run(fmt.Sprint(turbines, "/", panel[0], "/scope"), func(b *testing.B) {
+				benchmarkFarm(b, turbines, model.Scope{Tags: map[string]string{"farm": "f1"}}, fmt.Sprintf(panel[1], ""))
+			})
 		}
 	}
 }
 
-// farmOf holds the ways to ask about one farm.
-var farmOf = map[string]func(server) (_ server, condition string){
-	"condition": func(s server) (server, string) { return s, " AND farm = 'f1'" },
-	"scope": func(s server) (server, string) {
-		return s.within(model.Scope{Tags: map[string]string{"farm": "f1"}}), ""
-	},
+func benchmarkFarm(b *testing.B, turbines int, scope model.Scope, statement string) {
+	c := startCluster(b)
+	for minute := range 60 {
+		lines := []string{fmt.Sprintf("m,farm=f0,turbine=t0 price=1 %d", minute*60_000)}
+		for n := range turbines {
+			lines = append(lines, fmt.Sprintf("m,farm=f%d,turbine=t%d power=%d.25 %d", n/100, n, n, minute*60_000))
+		}
+		c.write(lines...)
+	}
+	reader := c.within(scope)
+	if got := reader.ask(statement); len(got.Series) == 0 {
+		b.Fatal(got.Error)
+	}
+	gets := c.gets.Load()
+	for b.Loop() {
+		reader.send(http.MethodPost, "/query?epoch=ms", "q="+url.QueryEscape(statement))
+	}
+	b.ReportMetric(float64(gets), "cold-GETs")
 }

@@ -23,6 +23,8 @@ func TestAScopeThatIsLikelyASlipGivesNoToken(t *testing.T) {
 		{"--table", "wind\r", "a space or a quote"},
 		{"--table", "*wind", "not at its end"},
 		{"--table", "/wind.*/", "not at its end"},
+		{"--max-tables", "0", "at least 1"},
+		{"--max-tables", "5", "needs the tables that it counts"},
 		{"--tag", "", "not like KEY=VALUE"},
 		{"--tag", "farm=", "not like KEY=VALUE"},
 		{"--tag", "farm = north", "a space or a quote"},
@@ -39,7 +41,7 @@ func TestAScopeThatIsLikelyASlipGivesNoToken(t *testing.T) {
 
 func TestAScopeTakesTheEscapesOfLineProtocol(t *testing.T) {
 	scope, err := scopeFlags{Table: []string{`a\,b*`, `c\ `}, Tag: []string{`farm=North Sea`}}.scope()
-	if got := fmt.Sprintf("%q", scope); err != nil || got != `{["a,b*" "c "] map["farm":"North Sea"]}` {
+	if got := fmt.Sprintf("%q %q", scope.Tables, scope.Tags); err != nil || got != `["a,b*" "c "] map["farm":"North Sea"]` {
 		t.Errorf("got %s, %v", got, err)
 	}
 }

@@ -8,19 +8,6 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// doorWithin is doorOf for a sender that may have a scope. Its refusals tell nothing of what lies outside that.
-func (in *Service) doorWithin(scope model.Scope, table string, o options) func(at int64) error {
-	shut := func(reason error) func(int64) error { return func(int64) error { return reason } }
-	if !scope.HasTable(table) {
-		return shut(closed("table %q is outside the token's scope", table))
-	}
-	policy := in.catalog.Policy(table)
-	if len(scope.Tags) > 0 && !origin(policy.Origin).admits(o.origin) { // Another scope's sender may have named the bucket.
-		return shut(closed("table %q takes points from another bucket or database than the request names", table))
-	}
-	return doorOf(table, policy, o)
-}
-
 // doorOf judges each line of a table by itself. The catalog judges whole files, so there a point
 // would pass or fail by the company that it was flushed in.
 func doorOf(table string, policy model.Policy, o options) func(at int64) error {

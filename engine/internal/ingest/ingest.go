@@ -27,6 +27,7 @@ type Service struct {
 	room     *room
 	queue    *flushQueue
 	deposits deposits
+	begun    begunTables
 }
 
 // New returns a service that commits to the catalog what it has uploaded.
@@ -116,14 +117,19 @@ type text interface {
 // they passed the door, and that must cost only the lines which it turns away.
 func (in *Service) saveLines(client context.Context, lines text, o options) error {
 	parser, read := points.Parser{Precision: o.precision, Version1: o.version1}, time.Now()
-	scope := model.ScopeOf(client)
-	parser.Required = scope.Tags
-	parser.Door = func(table string) func(int64) error { return in.doorWithin(scope, table, o) }
+	doors := scopedDoors{catalog: in.catalog, scope: model.ScopeOf(client), begun: &in.begun}
+	parser.Required = doors.scope.Tags
+	parser.Door = func(table string) func(int64) error { return doors.of(table, o) }
 	var refusal error
 	for tried, current := -1, false; ; {
 		batch, err := in.readStamped(client, lines, &parser, read)
 		if err != nil {
 			return err
+		}
+		if again, err := doors.fetchNeeded(client); err != nil {
+			return err
+		} else if again {
+			continue
 		}
 		noteLines(client, batch)
 		switch again, err := followExport(batch, &parser, &o); {
