@@ -40,6 +40,9 @@ type Config struct {
 	// Listen is the one host and port for clients and peers. Port 0 takes a free one. Without
 	// Credentials the host must be loopback.
 	Listen string
+	// ProbeListen, if set, is a second host and port, which serves only /livez and /readyz in plain HTTP. A flood
+	// of Listen does not delay those. Keep it from strangers.
+	ProbeListen string
 	// Advertise is where peers reach the node. The default is Listen, with this machine's name
 	// in place of a wildcard.
 	Advertise string
@@ -136,6 +139,9 @@ func (c Config) validate() error {
 		return errors.New("the undo window cannot be negative")
 	case c.MinSilence != 0 && (c.MinSilence < timers.MinSilence || c.MinSilence > timers.RaisedSilence):
 		return fmt.Errorf("the least silence before an election must be from %v to %v, and is %v", timers.MinSilence, timers.RaisedSilence, c.MinSilence)
+	}
+	if _, _, err := net.SplitHostPort(c.ProbeListen); c.ProbeListen != "" && err != nil {
+		return fmt.Errorf("the address for probes, %q, is not HOST:PORT", c.ProbeListen)
 	}
 	if c.Advertise != "" {
 		if host, port, err := net.SplitHostPort(c.Advertise); err != nil || isWildcard(host) || port == "0" {

@@ -36,6 +36,7 @@ type Node struct {
 	lines     *logs.Queue
 	budget    *budget.Budget
 	listener  net.Listener
+	probes    net.Listener // nil without a ProbeListen
 	store     *bucket.S3
 	transfers transfer.Store
 	quota     quota.Meter
@@ -80,14 +81,39 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 	if member.Probed, err = node.Probe(ctx, member); err != nil {
 		return nil, fmt.Errorf("cannot use %s: %w", config.Bucket, err)
 	}
-	if n.listener, err = net.Listen("tcp", config.Listen); err != nil {
+	if err := n.listen(); err != nil {
 		return nil, err
 	}
 	if err := n.assemble(member, credentials); err != nil {
-		n.listener.Close()
-		return nil, err
+		return nil, errors.Join(err, n.closeListeners())
 	}
 	return n, nil
+}
+
+func (n *Node) listen() (err error) {
+	if n.listener, err = net.Listen("tcp", n.config.Listen); err != nil || n.config.ProbeListen == "" {
+		return err
+	}
+	if n.probes, err = net.Listen("tcp", n.config.ProbeListen); err != nil {
+		n.listener.Close()
+		return fmt.Errorf("the address for probes: %w", err)
+	}
+	return nil
+}
+
+func (n *Node) closeListeners() error {
+	if n.probes == nil {
+		return n.listener.Close()
+	}
+	return errors.Join(n.listener.Close(), n.probes.Close())
+}
+
+// ProbeURL returns where the node answers probes. That is its URL, unless it has a ProbeListen.
+func (n *Node) ProbeURL() string {
+	if n.probes == nil {
+		return n.URL()
+	}
+	return "http://" + n.probes.Addr().String()
 }
 
 func (n *Node) assemble(member node.Config, credentials *identity.Credentials) (err error) {
@@ -173,6 +199,10 @@ func (n *Node) Run(ctx context.Context, executor model.Executor) error {
 			return nil
 		})
 	}
+	if n.probes != nil {
+		context.AfterFunc(member, func() { n.probes.Close() }) // A node that drains is alive, and says that it is not ready.
+		group.Go(func() error { return n.server.ServeProbes(n.probes) })
+	}
 	group.Go(func() error {
 		defer leave()
 		return n.server.Serve(ctx, n.listener, func() { n.handOver(member) })
@@ -194,7 +224,7 @@ func (n *Node) Close() error {
 		return nil
 	}
 	n.stopped.Store(true)
-	return errors.Join(n.listener.Close(), n.consensus.Close())
+	return errors.Join(n.closeListeners(), n.consensus.Close())
 }
 
 func (n *Node) handOver(ctx context.Context) {

@@ -18,20 +18,23 @@ spec:
           envFrom:
             - configMapRef: {name: keelson}
           env:
+            # No service has this port, so a flood of clients cannot get a pod restarted.
+            - {name: KEELSON_PROBE_LISTEN, value: ":7402"}
             # Kubernetes copies this label from the pod's node from 1.35 on. Without it the variable is empty.
             - name: KEELSON_ZONE
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
           ports:
             - {name: https, containerPort: 7401}
+            - {name: probes, containerPort: 7402}
           volumeMounts:
             - {name: data, mountPath: /var/lib/keelson}
             - {name: credentials, mountPath: /etc/keelson/credentials, readOnly: true}
           readinessProbe:
-            httpGet: {path: /readyz, port: https, scheme: HTTPS}
+            httpGet: {path: /readyz, port: probes}
             periodSeconds: 2
           # A node that is only slow must not be restarted: the lead leaves it by itself.
           livenessProbe:
-            httpGet: {path: /livez, port: https, scheme: HTTPS}
+            httpGet: {path: /livez, port: probes}
             timeoutSeconds: 10
             failureThreshold: 12
           # Lets the services drop the pod before it stops listening.

@@ -25,12 +25,13 @@ type place struct {
 }
 
 type serveCommand struct {
-	Role      string `required:"" env:"KEELSON_ROLE" placeholder:"ROLE" help:"writer, reader or compactor. A data directory keeps its role for good."`
-	Name      string `env:"KEELSON_NAME" help:"Unique within the cluster. The default is the host's name."`
-	Listen    string `required:"" env:"KEELSON_LISTEN" placeholder:"HOST:PORT" help:"The one address for clients and peers. Off loopback it needs --credentials."`
-	Advertise string `env:"KEELSON_ADVERTISE" placeholder:"HOST:PORT" help:"Where peers reach this node. The default is --listen, with the host's name for a wildcard."`
-	Zone      string `env:"KEELSON_ZONE" help:"The availability zone, or other group of machines that fail together."`
-	Data      string `required:"" env:"KEELSON_DATA" type:"path" placeholder:"DIR" help:"The data directory."`
+	Role        string `required:"" env:"KEELSON_ROLE" placeholder:"ROLE" help:"writer, reader or compactor. A data directory keeps its role for good."`
+	Name        string `env:"KEELSON_NAME" help:"Unique within the cluster. The default is the host's name."`
+	Listen      string `required:"" env:"KEELSON_LISTEN" placeholder:"HOST:PORT" help:"The one address for clients and peers. Off loopback it needs --credentials."`
+	Advertise   string `env:"KEELSON_ADVERTISE" placeholder:"HOST:PORT" help:"Where peers reach this node. The default is --listen, with the host's name for a wildcard."`
+	ProbeListen string `env:"KEELSON_PROBE_LISTEN" placeholder:"HOST:PORT" help:"A second address, which serves only /livez and /readyz in plain HTTP. A flood of --listen does not delay those."`
+	Zone        string `env:"KEELSON_ZONE" help:"The availability zone, or other group of machines that fail together."`
+	Data        string `required:"" env:"KEELSON_DATA" type:"path" placeholder:"DIR" help:"The data directory."`
 	place
 	SameStore     bool          `env:"KEELSON_SAME_STORE" help:"Say that --s3-endpoint is a new address of the store that this writer has used, and no copy of it."`
 	Credentials   string        `env:"KEELSON_CREDENTIALS" type:"path" placeholder:"DIR" help:"The directory that keelson init made for this role. It turns on TLS and access control."`
@@ -51,7 +52,7 @@ func (c *serveCommand) Run(ctx context.Context, console *Console) (err error) {
 		}
 	}
 	node, err := keelson.Open(ctx, keelson.Config{
-		Name: c.Name, Role: model.Role(strings.ToLower(c.Role)), Listen: c.Listen, Advertise: c.Advertise, Zone: c.Zone, Dir: c.Data,
+		Name: c.Name, Role: model.Role(strings.ToLower(c.Role)), Listen: c.Listen, ProbeListen: c.ProbeListen, Advertise: c.Advertise, Zone: c.Zone, Dir: c.Data,
 		Bucket: c.Bucket, S3Endpoint: c.S3Endpoint, SameStore: c.SameStore, BucketQuota: int64(c.BucketQuota), Credentials: c.Credentials,
 		ExpectWriters: c.ExpectWriters, Convert: c.Convert, DeleteGrace: c.DeleteGrace, IDHorizon: c.IDHorizon, UndoWindow: c.undoWindow(), ArchiveCommits: c.ArchiveCommits,
 		MinSilence: c.MinSilence, Cores: c.Cores, Memory: int64(c.Memory), OwnsRuntime: true,

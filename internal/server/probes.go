@@ -2,12 +2,17 @@ package server
 
 import (
 	"context"
+	"errors"
+	"log"
+	"net"
 	"net/http"
 	"net/http/pprof"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpchealth"
+	"golang.org/x/net/netutil"
 
 	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/model"
@@ -19,7 +24,7 @@ func (s *Server) handleProbes() {
 		w.Header().Set(recovery.AppliedHeader, recovery.Applied(s.node.Replica().View()))
 		answerProbe(w, "")
 	})
-	s.mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) { answerProbe(w, s.node.Waiting()) })
+	s.mux.HandleFunc("GET /readyz", s.serveReadiness)
 	pattern, check := grpchealth.NewHandler(readiness{s}, connect.WithReadMaxBytes(1024))
 	s.mux.Handle(pattern, s.gate.Open(check))
 
@@ -47,4 +52,32 @@ func (r readiness) Check(_ context.Context, req *grpchealth.CheckRequest) (*grpc
 		return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil
 	}
 	return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil
+}
+
+// A probe is a few bytes, and whoever sends it gives up within seconds.
+const (
+	probeTimeout        = 2 * time.Second
+	maxProbeConnections = 64
+)
+
+// ServeProbes answers only /livez and /readyz on l, in plain HTTP, until that is closed. It shares no queue
+// and no budget with the node's own port, so a flood there holds up no probe.
+func (s *Server) ServeProbes(l net.Listener) error {
+	routes := http.NewServeMux()
+	routes.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { answerProbe(w, "") })
+	routes.HandleFunc("GET /readyz", s.serveReadiness)
+	probes := &http.Server{
+		Handler: routes, ReadTimeout: probeTimeout, WriteTimeout: probeTimeout, MaxHeaderBytes: 8 << 10,
+		ErrorLog: log.New(httpLog{s.logger}, "", 0),
+	}
+	probes.SetKeepAlivesEnabled(false) // An idle connection would keep one of the few places.
+	defer probes.Close()
+	if err := probes.Serve(netutil.LimitListener(l, maxProbeConnections)); !errors.Is(err, net.ErrClosed) {
+		return err
+	}
+	return nil
+}
+
+func (s *Server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
+	answerProbe(w, s.node.Waiting())
 }

@@ -10,6 +10,6 @@
 
 **Cost.** A flood's connections are charged more, and so are closed sooner.
 
-**Left.** A probe that a proxy puts on one connection with a flood can still be cut off (`TestAProbeIsAnsweredOnAConnectionThatAFloodShares`, expected to fail). The fix was tested against a door that was set to full, and not against a flood on real processes.
+**Left.** A probe that a proxy puts on one connection with a flood can still be cut off. `--probe-listen` has since given probes a port of their own. The fix was tested against a door that was set to full, and not against a flood on real processes.
 
 **Tests.** `TestAProbeOverHTTP2IsAnsweredThoughOthersRefusalsWait`, which was an expected failure, and `TestARequestThatWaitsAtAFullDoorIsChargedToItsConnection`.

@@ -8,7 +8,7 @@
 
 **Fix.** In a crowd, a connection with over 32 such streams takes its turns in a line of its own.
 
-**Not shown.** This was tested only in fake time, where the wait behind 300 such connections fell from 14 s to none. A flood that keeps opening connections still has their first turns in the common line (`TestANewConnectionDoesNotWaitBehindAFloodOfNewOnes`, expected to fail).
+**Not shown.** This was tested only in fake time, where the wait behind 300 such connections fell from 14 s to none. A flood that keeps opening connections still has their first turns in the common line. `--probe-listen` has since given probes a port of their own.
 
 **Cost.** One more stranger is parsed at a time.
 
