@@ -5,13 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os/exec"
 	"runtime/debug"
 	"slices"
-	"strconv"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell-grid/keelson/internal/lab/fault"
@@ -124,16 +121,11 @@ func (r *run) joinLight(ctx context.Context, c *localCluster, turn int, took *jo
 
 // pinToPair keeps a process to two of this one's cores. Each turn has the next two.
 func pinToPair(pid, turn int) error {
-	self, err := procfs.Self()
+	all, err := ownCores()
 	if err != nil {
 		return err
 	}
-	status, err := self.NewStatus()
-	if err != nil {
-		return err
-	}
-	all := status.CpusAllowedList
-	return exec.Command("taskset", "-a", "-p", "-c", coreList([]uint64{all[2*turn%len(all)], all[(2*turn+1)%len(all)]}), strconv.Itoa(pid)).Run()
+	return pin(pid, pairOf(all, turn))
 }
 
 func (l *load) lightReader(ctx context.Context, c *localCluster) error {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -130,7 +131,26 @@ func (p panel) checkRows(rows int, span model.Span) error {
 // influxSeries has rows of a time in milliseconds and a value. A null reads as zero.
 type influxSeries struct {
 	Tags   struct{ Site, Turbine string }
-	Values [][2]float64
+	Values influxRows
+}
+
+type influxRows [][2]float64
+
+// UnmarshalJSON takes a fraction of the time that reflection would, of which thousands of answers a second have none to spare.
+func (r *influxRows) UnmarshalJSON(text []byte) (err error) {
+	*r = make(influxRows, 0, bytes.Count(text, []byte("[")))
+	for row := range strings.SplitSeq(strings.Trim(string(text), "[]"), "],[") {
+		var cells [2]float64
+		at, value, _ := strings.Cut(row, ",")
+		if cells[0], err = strconv.ParseFloat(at, 64); err == nil && value != "null" {
+			cells[1], err = strconv.ParseFloat(value, 64)
+		}
+		if err != nil {
+			return err
+		}
+		*r = append(*r, cells)
+	}
+	return nil
 }
 
 func (p panel) statement(turbine int, span model.Span) string {

@@ -4,16 +4,20 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // readerPool is the readers behind a load balancer that checks /readyz. Each has two cores.
 type readerPool struct {
 	cluster *localCluster
+	// cores are all that the benchmark may use.
+	cores []uint64
 	// ready has how long each new reader took to pass that check, from its start.
 	ready samples
 
@@ -33,14 +37,32 @@ type servingReader struct {
 }
 
 func newReaderPool(cluster *localCluster, readers []Node) (*readerPool, error) {
-	p := &readerPool{cluster: cluster, first: readers, freePair: len(readers)}
+	cores, err := ownCores()
+	if err != nil {
+		return nil, err
+	}
+	p := &readerPool{cluster: cluster, cores: cores, first: readers, freePair: len(readers)}
 	for pair, reader := range readers {
-		if err := pinToPair(reader.Process().PID, pair); err != nil {
+		if err := pin(reader.Process().PID, pairOf(cores, pair)); err != nil {
 			return nil, err
 		}
 		p.serving = append(p.serving, servingReader{keelsonNode: reader.(*keelsonNode), pair: pair})
 	}
+	const fewestOthers = 4
+	if theirs := 2 * (len(readers) + 1); len(cores) >= theirs+fewestOthers {
+		return p, p.pinOthers(cores[theirs:])
+	}
 	return p, nil
+}
+
+// pinOthers keeps the load, the bucket and all nodes but the readers to some cores. To check an answer costs about as much
+// as to give it, and would otherwise take the readers' time.
+func (p *readerPool) pinOthers(cores []uint64) error {
+	err := errors.Join(pin(os.Getpid(), cores), pin(p.cluster.processes.Bucket.PID(), cores))
+	for _, node := range p.cluster.processes.Running(model.Writer, model.Compactor) {
+		err = errors.Join(err, pin(node.PID(), cores))
+	}
+	return err
 }
 
 func (p *readerPool) pick(random *rand.Rand) servingReader {
@@ -79,7 +101,7 @@ func (p *readerPool) replace(ctx context.Context, place int) error {
 	p.mu.Lock()
 	p.added = append(p.added, reader)
 	p.mu.Unlock()
-	if err := pinToPair(reader.Process().PID, p.freePair); err != nil {
+	if err := pin(reader.Process().PID, pairOf(p.cores, p.freePair)); err != nil {
 		return err
 	}
 	if err := await(ctx, reader.Name()+" to be ready", reader.(*keelsonNode).ready); err != nil {
@@ -96,5 +118,5 @@ func (p *readerPool) close(ctx context.Context) (err error) {
 	for _, reader := range p.added {
 		err = errors.Join(err, p.cluster.RemoveReader(ctx, reader))
 	}
-	return err
+	return errors.Join(err, p.pinOthers(p.cores))
 }

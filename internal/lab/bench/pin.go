@@ -20,15 +20,10 @@ func pinWriters(config *local.Config, each int) (unpin func() error, err error) 
 	if err != nil {
 		return nil, fmt.Errorf("%w: pinning needs taskset", ErrUnsupported)
 	}
-	self, err := procfs.Self()
+	all, err := ownCores()
 	if err != nil {
 		return nil, err
 	}
-	status, err := self.NewStatus()
-	if err != nil {
-		return nil, err
-	}
-	all := status.CpusAllowedList
 	if len(all) <= each*config.Writers {
 		return nil, fmt.Errorf("%w: %d writers of %d cores leave none of the %d for the load", ErrUnsupported, config.Writers, each, len(all))
 	}
@@ -49,10 +44,27 @@ func pinWriters(config *local.Config, each int) (unpin func() error, err error) 
 		}
 		return launch(p, cmd)
 	}
-	pinSelf := func(cores []uint64) error {
-		return exec.Command(taskset, "-a", "-p", "-c", coreList(cores), strconv.Itoa(os.Getpid())).Run()
+	return func() error { return pin(os.Getpid(), all) }, pin(os.Getpid(), rest)
+}
+
+// ownCores returns those on which this process may run.
+func ownCores() ([]uint64, error) {
+	self, err := procfs.Self()
+	if err != nil {
+		return nil, err
 	}
-	return func() error { return pinSelf(all) }, pinSelf(rest)
+	status, err := self.NewStatus()
+	return status.CpusAllowedList, err
+}
+
+// pin keeps all threads of a process to some cores.
+func pin(pid int, cores []uint64) error {
+	return exec.Command("taskset", "-a", "-p", "-c", coreList(cores), strconv.Itoa(pid)).Run()
+}
+
+// pairOf gives each turn the next two of some cores.
+func pairOf(cores []uint64, turn int) []uint64 {
+	return []uint64{cores[2*turn%len(cores)], cores[(2*turn+1)%len(cores)]}
 }
 
 func coreList(cores []uint64) string {
