@@ -35,9 +35,10 @@ type Lineage struct {
 	DropIsRevocable bool
 	// Rollups names the tables whose source this one is.
 	Rollups []string
-	// RoundedUntil and Origin are as in a Policy.
+	// RoundedUntil, Origin and StripeTag are as in a Policy.
 	RoundedUntil int64
 	Origin       string
+	StripeTag    string
 	// Schema is that of the raw table at the foot of the chain. It is nil if there is none, or if this table may have other names.
 	Schema *Schema
 }

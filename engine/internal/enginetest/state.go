@@ -21,7 +21,7 @@ func (n *Node[I, Q, E]) State(_ context.Context, fresh model.Freshness) (model.S
 	defer n.Mu.Unlock()
 	return &state{
 		slices.Clone(n.Files), maps.Clone(n.Origins), maps.Clone(n.Sources), maps.Clone(n.Grains), maps.Clone(n.Coverage),
-		n.Rules.RoundedUntil, n.Rules.Schema, n.Index,
+		n.Rules.RoundedUntil, n.Rules.Schema, n.Rules.StripeTag, n.Index,
 	}, nil
 }
 
@@ -33,6 +33,7 @@ type state struct {
 	coverage         map[string]model.Coverage
 	roundedUntil     int64
 	schema           *model.Schema
+	stripeTag        string
 	index            uint64
 }
 
@@ -58,6 +59,7 @@ func (s *state) Tables(context.Context) (tables []string, _ error) {
 
 func (s *state) Lineage(table string) model.Lineage {
 	lineage := model.Lineage{Source: s.sources[table], Grain: s.grains[table], RoundedUntil: s.roundedUntil, Origin: s.origins[table], Schema: s.schema}
+	lineage.StripeTag = s.stripeTag
 	for _, rollup := range slices.Sorted(maps.Keys(s.sources)) {
 		if s.sources[rollup] == table && rollup != table {
 			lineage.Rollups = append(lineage.Rollups, rollup)

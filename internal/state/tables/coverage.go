@@ -16,6 +16,7 @@ import (
 func (v *View) Lineage(table string) model.Lineage {
 	t := v.Table(table)
 	lineage := model.Lineage{Grain: cmp.Or(t.Grain, copiedWindow(t.Origin)), Rollups: slices.Clone(t.Targets), RoundedUntil: v.roundedUntil, Origin: t.Origin, Schema: v.Table(v.Root(table)).Schema}
+	lineage.StripeTag = cmp.Or(t.StripeTag, v.Table(v.Root(table)).StripeTag)
 	lineage.OldCopy = t.oldCopy && !t.IsCopyOfRollup()
 	lineage.DropIsRevocable = slices.ContainsFunc(v.guardsOf(table), func(guard *logpb.Revocable) bool { return guard.Kind == kindDrop && guard.Table == table })
 	if t.Rollup != nil {
