@@ -92,6 +92,11 @@ func Seek(tags map[string][]string) (sought Sought) {
 	return sought
 }
 
+// isMetBy reports whether each of the tags has a value that is there.
+func (s Sought) isMetBy(isThere func(hash uint64) bool) bool {
+	return !slices.ContainsFunc(s, func(hashes []uint64) bool { return !slices.ContainsFunc(hashes, isThere) })
+}
+
 // having returns the elements of byValue that have a hash.
 func (d *directory) having(hash uint64) []uint64 {
 	from, _ := slices.BinarySearch(d.byValue, hash)
@@ -104,8 +109,7 @@ func (d *directory) having(hash uint64) []uint64 {
 
 // mayHave reports whether each of the tags has one of its values in some run.
 func (d *directory) mayHave(sought Sought) bool {
-	isThere := func(hash uint64) bool { return len(d.having(hash)) > 0 }
-	return !slices.ContainsFunc(sought, func(hashes []uint64) bool { return !slices.ContainsFunc(hashes, isThere) })
+	return sought.isMetBy(func(hash uint64) bool { return len(d.having(hash)) > 0 })
 }
 
 // runsOf returns, in order, the runs that the strictest of the tags allows.

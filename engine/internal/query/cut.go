@@ -50,7 +50,7 @@ func (e *execution) cutAt(end int64, leg Leg, files []*model.File) (part slice, 
 				cutRows += share
 			}
 		}
-		if rows*float64(len(e.Fields)*cellBytes) <= float64(e.timelineBytes()) {
+		if e.fitsTimeline(rows) {
 			part.key = new(hiddenHasher).keyOf(e.question(leg, cutSlice), window, part.files)
 			return part, cutRows > rows/2
 		}
@@ -59,6 +59,10 @@ func (e *execution) cutAt(end int64, leg Leg, files []*model.File) (part slice, 
 }
 
 func (e *execution) timelineBytes() int64 { return e.service.memory.Size() / timelineFraction }
+
+func (e *execution) fitsTimeline(rows float64) bool {
+	return rows*float64(len(e.Fields)*cellBytes) <= float64(e.timelineBytes())
+}
 
 // resultOfCut reads a slice that has no timeline like any other.
 func (e *execution) resultOfCut(ctx context.Context, part slice) (*partial, error) {

@@ -109,14 +109,16 @@ func (e *execution) each(ctx context.Context, parts []slice, take func(context.C
 func (e *execution) give(ctx context.Context, part slice, turn <-chan struct{}, take func(context.Context, *partial) error) (err error) {
 	results := make([]*partial, 1)
 	var rest []slice
-	switch part.kind {
-	case openSlice:
+	switch {
+	case part.kind == openSlice:
 		held := e.service.memory.Empty()
 		defer held.Release()
 		results, rest, err = e.readOpen(ctx, part, held)
-	case wholeSlice:
+	case part.kind == wholeSlice:
 		return e.addWhole(ctx, part, turn)
-	case cutSlice:
+	case part.uncut != nil:
+		results[0], err = e.resultOfCutBatch(ctx, part)
+	case part.kind == cutSlice:
 		results[0], err = e.resultOfCut(ctx, part)
 	default:
 		results[0], err = e.resultOf(ctx, part)

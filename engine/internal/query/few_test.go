@@ -86,7 +86,7 @@ func TestAFewSeriesOfStripedFilesAreCountedAsAMatchCountsThem(t *testing.T) {
 	t.Parallel()
 	const devices, seconds = 64, 100
 	n := newFakeNode()
-	n.AtLevel = 6
+	n.AtLevel, n.Rules.StripeTag = 6, "device"
 	write := func(from, to, shift int) {
 		var lines strings.Builder
 		for i := devices * from; i < devices*to; i++ {
@@ -114,5 +114,31 @@ func TestAFewSeriesOfStripedFilesAreCountedAsAMatchCountsThem(t *testing.T) {
 				t.Fatalf("%v in %v:\n got %v\nwant %v", wanted, span, got, want)
 			}
 		}
+	}
+}
+
+func TestAnAlertListsOnlyTheFlushesThatMayHaveItsSeries(t *testing.T) {
+	t.Parallel()
+	const flushes = 100
+	n := newFakeNode()
+	n.Rules.StripeTag = "device"
+	for i := range flushes { // The bounds of the tag rule out none.
+		n.MustLoad(t, fmt.Sprintf("m,device=a f=1 %d\nm,device=d%[1]d f=1 %[1]d\nm,device=z f=1 %[1]d", i))
+	}
+	selector := Selector{Table: "m", Span: model.Span{Max: minute}, Fields: []string{"f"}, Tags: map[string][]string{"device": {"d7"}}}
+	for range 3 {
+		if groups := aggregated(t, n.Queries, selector, Aggregation{Needs: Sums}); groups[0].Fields.Of("f")[0].Count != 1 {
+			t.Fatalf("it counts %v", groups[0].Fields.Of("f")[0])
+		}
+	}
+	snapshot, err := n.Queries.Snapshot(t.Context(), model.Freshness{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer snapshot.Close()
+	e := execution{Snapshot: snapshot, Selector: selector}
+	parts, err := e.slicesOf(t.Context(), Leg{Table: "m", Grain: 1, Span: selector.Span})
+	if err != nil || len(parts) != 1 || len(parts[0].files) > flushes/5 {
+		t.Errorf("it has %d slices, the first of %d files: %v", len(parts), len(parts[0].files), err)
 	}
 }

@@ -22,8 +22,8 @@ const (
 )
 
 // list returns the files of a table that bear on a selection. It waits for the memory of a long list, and holds that
-// until release is called.
-func (s *Snapshot) list(ctx context.Context, table string, selection *reading.Selection) (_ []*model.File, release func(), _ error) {
+// until release is called. If lacks is set, it leaves out the files for which that is true.
+func (s *Snapshot) list(ctx context.Context, table string, selection *reading.Selection, lacks func(*model.File) bool) (_ []*model.File, release func(), _ error) {
 	listing, err := s.state.Files(ctx, model.Selection{Table: table, Shard: selection.Shard, Span: selection.Span})
 	if err != nil {
 		return nil, nil, err
@@ -31,7 +31,7 @@ func (s *Snapshot) list(ctx context.Context, table string, selection *reading.Se
 	waiting, cancel := cores.Patience(ctx, queryPatience)
 	defer cancel()
 	collect := func(ctx context.Context, memory int64) (readable, error) {
-		return cores.Do(ctx, s.service.cores, func() (readable, error) { return collectReadable(listing, selection, memory) })
+		return cores.Do(ctx, s.service.cores, func() (readable, error) { return collectReadable(listing, selection, lacks, memory) })
 	}
 	found, err := collect(waiting, fewFiles*listedFileBytes)
 	if err != nil {
@@ -61,7 +61,7 @@ type readable struct {
 	memory int64
 }
 
-func collectReadable(listing iter.Seq[model.File], selection *reading.Selection, memory int64) (readable, error) {
+func collectReadable(listing iter.Seq[model.File], selection *reading.Selection, lacks func(*model.File) bool, memory int64) (readable, error) {
 	var found readable
 	var lists model.DeleteLists
 	var file model.File // It escapes, so all share one.
@@ -69,7 +69,7 @@ func collectReadable(listing iter.Seq[model.File], selection *reading.Selection,
 		switch bears, err := bearsOn(&file, selection, found.count); {
 		case err != nil:
 			return found, err
-		case !bears:
+		case !bears, lacks != nil && lacks(&file):
 		case found.memory > maxListedBytes:
 			return found, model.Refuse(model.Invalid, "the query's files have too many pending deletes: narrow its time range, or ask again when they have finished")
 		default:

@@ -209,20 +209,27 @@ func (w *twin) hideExpired(table string) {
 func (w *twin) check(t *rapid.T) {
 	for _, p := range w.panels {
 		w.checkPoints(t, p.Selector)
-		got, err := ask(t, w.Queries, p)
-		uncached, _ := ask(t, New(w.fakeNode, w.fakeNode), p)
-		cuts := func(edge int64) bool {
-			window := p
-			window.Span = points.Window(edge, 2*time.Second)
-			return edge < w.expired && edge != window.Span.Min && len(w.expect(window)) > 0
-		}
-		mayRefuse := p.Span.Min < w.expired && (p.Needs&^Sums != 0 || p.Filter != nil || p.Step.Every == 3*time.Second) || cuts(p.Span.Min) || cuts(p.Span.Max+1)
-		if model.ReasonOf(err) == Expired && mayRefuse {
-			continue
-		}
-		if want := w.expect(p); err != nil || !maps.Equal(got, want) || !maps.Equal(uncached, want) {
-			t.Fatalf("the answer differs for %+v: %v\n     got %v\nuncached %v\n    want %v", p, err, got, uncached, want)
-		}
+		w.Rules.StripeTag = "a" // A panel that names it then has no slices, and passes over the files that are known to lack its series.
+		w.checkPanel(t, p)
+		w.Rules.StripeTag = ""
+		w.checkPanel(t, p)
+	}
+}
+
+func (w *twin) checkPanel(t *rapid.T, p panel) {
+	got, err := ask(t, w.Queries, p)
+	uncached, _ := ask(t, New(w.fakeNode, w.fakeNode), p)
+	cuts := func(edge int64) bool {
+		window := p
+		window.Span = points.Window(edge, 2*time.Second)
+		return edge < w.expired && edge != window.Span.Min && len(w.expect(window)) > 0
+	}
+	mayRefuse := p.Span.Min < w.expired && (p.Needs&^Sums != 0 || p.Filter != nil || p.Step.Every == 3*time.Second) || cuts(p.Span.Min) || cuts(p.Span.Max+1)
+	if model.ReasonOf(err) == Expired && mayRefuse {
+		return
+	}
+	if want := w.expect(p); err != nil || !maps.Equal(got, want) || !maps.Equal(uncached, want) {
+		t.Fatalf("the answer differs for %+v: %v\n     got %v\nuncached %v\n    want %v", p, err, got, uncached, want)
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"hash/maphash"
 	"slices"
 	"time"
@@ -23,7 +22,7 @@ import (
 const (
 	// The open end begins with the minute that lies openPeriod before its last file.
 	openPeriod = 30 * time.Second
-	// A batch has the files that begin within one batchWidth. Those of the last are a batch each.
+	// A batch has the files that begin within one batchWidth. Those of the last are a batch each, and so are those beside one that the range cuts.
 	batchWidth = 2 * time.Second
 	// Fewer flushes are quicker to read together, and more rows might have too many series to compare.
 	fewestOpenFlushes, mostOpenRows = 4, 16 << 20
@@ -53,18 +52,54 @@ func openEnd(leg Leg, files []*model.File) (part slice, found bool) {
 func (e *execution) batchesOf(open slice) (batches []slice) {
 	startOf := func(file *model.File) int64 { return points.WindowStart(file.Span.Min, batchWidth) }
 	question, last := e.question(open.Leg, batchSlice), startOf(open.files[len(open.files)-1])
+	endsLater := func(file *model.File) bool { return file.Span.Max > open.Span.Max }
 	var hasher hiddenHasher
 	for files := open.files; len(files) > 0; {
 		count := 1
-		for start := startOf(files[0]); start != last && startOf(files[count]) == start; {
+		for start := startOf(files[0]); count < len(files) && startOf(files[count]) == start; {
 			count++
 		}
-		batch := slice{Leg: open.Leg, kind: batchSlice, files: files[:count]}
-		batch.Span = filledPart(open.Span, open.Leg, batch.files)
-		batch.key = hasher.keyOf(question, batch.Span, batch.files)
-		batches, files = append(batches, batch), files[count:]
+		size := count
+		if startOf(files[0]) == last || slices.ContainsFunc(files[:count], endsLater) {
+			size = 1
+		}
+		for some := range slices.Chunk(files[:count], size) {
+			batch := slice{Leg: open.Leg, kind: batchSlice, files: some}
+			batch.Span = filledPart(open.Span, open.Leg, some)
+			if endsLater(some[0]) && e.fitsTimeline(float64(some[0].Rows)) {
+				batch = e.cutBatch(batch, &hasher)
+			} else {
+				batch.key = hasher.keyOf(question, batch.Span, some)
+			}
+			batches = append(batches, batch)
+		}
+		files = files[count:]
 	}
 	return batches
+}
+
+// cutBatch takes one of a file that goes on past the end of the range. Each viewer's range ends at another instant.
+func (e *execution) cutBatch(batch slice, hasher *hiddenHasher) slice {
+	uncut := batch
+	uncut.Span.Max = batch.files[0].Span.Max
+	uncut.key = hasher.keyOf(e.question(batch.Leg, batchSlice), uncut.Span, batch.files)
+	batch.kind, batch.window, batch.uncut = cutSlice, uncut.Span, &uncut
+	batch.key = hasher.keyOf(e.question(batch.Leg, cutSlice), uncut.Span, batch.files)
+	return batch
+}
+
+// resultOfCutBatch gives the result the times of the whole file, which are all that its key stands for.
+func (e *execution) resultOfCutBatch(ctx context.Context, batch slice) (*partial, error) {
+	uncut, err := e.resultOf(ctx, *batch.uncut)
+	if err != nil {
+		return nil, err
+	}
+	result, err := e.resultOfCut(ctx, batch)
+	if err != nil {
+		return nil, err
+	}
+	result.spans = uncut.spans // No other query has the result of a cut.
+	return result, nil
 }
 
 // readOpen returns the results of the batches that share no point with another, and slices of time for the remaining files.
@@ -77,7 +112,7 @@ func (e *execution) readOpen(ctx context.Context, open slice, held model.Reserva
 		}
 		return nil
 	})
-	if errors.Is(err, errNoRoom) { // Slices of time need not be held together.
+	if IsTooLarge(err) { // Slices of time need not be held together.
 		return nil, e.divide(open.Leg, open.files), nil
 	} else if err != nil {
 		return nil, nil, err

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tidewell-grid/keelson"
@@ -22,7 +21,6 @@ import (
 
 // The limits of queries.
 const (
-	maxQueries    = 256 // running or waiting on one node
 	queryPatience = 5 * time.Second
 	maxQueryFiles = 200_000
 	maxQueryRows  = 200_000
@@ -54,12 +52,12 @@ const (
 
 // Service is the QueryService. This file has what its calls share: admission, memory and the label.
 type Service struct {
-	catalog  host.Catalog
-	objects  model.Objects
-	cache    *reading.Cache
-	cores    model.Cores
-	memory   model.Memory
-	admitted *semaphore.Weighted
+	catalog host.Catalog
+	objects model.Objects
+	cache   *reading.Cache
+	cores   model.Cores
+	memory  model.Memory
+	places  *places
 	// connections is of the requests that large queries have under way.
 	connections share
 	// reads is the part of the memory that all reads together may have. The rest is left for answers, which cannot wait for it.
@@ -77,7 +75,7 @@ func New(c host.Catalog, objects model.Objects) *Service {
 	return &Service{
 		catalog: c, objects: objects, cache: reading.NewCache(objects, resources),
 		cores: resources.Cores(model.QueryWork), memory: resources.Memory(model.QueryMemory),
-		admitted: semaphore.NewWeighted(maxQueries), connections: newShare(int64(keelson.UploadsAtOnce())), small: smallQueryBytes,
+		places: newPlaces(maxQueries), connections: newShare(int64(keelson.UploadsAtOnce())), small: smallQueryBytes,
 		reads: newShare(resources.Memory(model.QueryMemory).Size() / 2), PartPoints: int(resources.Memory(model.QueryMemory).Size() / memoryPerPartPoint),
 	}
 }
@@ -162,7 +160,7 @@ func (s *Service) attempt(ctx context.Context, q question, answer func(*Snapshot
 
 // readTable gives an answerer all of a table's files that bear on a selection.
 func (s *Snapshot) readTable(ctx context.Context, table string, selection reading.Selection, answer answerer) error {
-	files, release, err := s.list(ctx, table, &selection)
+	files, release, err := s.list(ctx, table, &selection, s.cache.Lacking(selection.Tags))
 	if err != nil {
 		return err
 	}

@@ -86,3 +86,23 @@ func TestTheViewersOfAPanelShareItsFirstRead(t *testing.T) {
 		}
 	})
 }
+
+func TestARangeThatEndsWithinTheNewestFlushesReadsNoneOfThemAgain(t *testing.T) {
+	t.Parallel()
+	n := newFakeNode()
+	for gateway := range 20 {
+		n.MustLoad(t, fmt.Sprintf("m,gateway=g%d f=1 0\nm,gateway=g%[1]d f=1 %d", gateway, second))
+	}
+	var files atomic.Int64
+	selector := Selector{Table: "m", Fields: []string{"f"}, MatchKey: "all", Match: func(context.Context, points.Series) bool { return files.Add(1) > 0 }}
+	for _, end := range []int64{second / 4, second / 2} {
+		files.Store(0)
+		selector.Span = model.Span{Min: -minute, Max: end}
+		if groups := aggregated(t, n.Queries, selector, Aggregation{Needs: Sums}); groups[0].Fields.Of("f")[0].Count != 20 {
+			t.Fatalf("up to %d it counts %v", end, groups[0].Fields.Of("f")[0])
+		}
+	}
+	if files.Load() > 0 {
+		t.Errorf("the second range cost %d files", files.Load())
+	}
+}

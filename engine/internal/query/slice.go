@@ -29,6 +29,8 @@ type slice struct {
 	kind sliceKind
 	// window is the round span around a cutSlice.
 	window model.Span
+	// uncut is set for a cutSlice that is a batch, and has all of its files' points.
+	uncut *slice
 }
 
 // sliceKind says how a slice is read.
@@ -44,8 +46,12 @@ const (
 
 // slicesOf lists a leg, and leaves out the spans that have no file.
 func (e *execution) slicesOf(ctx context.Context, leg Leg) ([]slice, error) {
-	selection := e.selection(leg)
-	files, release, err := e.list(ctx, leg.Table, &selection)
+	selection, whole := e.selection(leg), e.readsWhole(leg)
+	var lacks func(*model.File) bool
+	if whole { // Slices must follow from the catalog alone, or a sum would round otherwise on a warm reader.
+		lacks = e.cache.Lacking(e.Tags)
+	}
+	files, release, err := e.list(ctx, leg.Table, &selection, lacks)
 	if err != nil {
 		return nil, err
 	}
@@ -53,32 +59,33 @@ func (e *execution) slicesOf(ctx context.Context, leg Leg) ([]slice, error) {
 	if err := e.CheckWindowsKnown(ctx, leg.Table); err != nil {
 		return nil, err
 	}
+	if len(files) == 0 {
+		return nil, nil
+	}
 	return cores.Do(ctx, e.service.cores, func() ([]slice, error) {
 		slices.SortStableFunc(files, func(a, b *model.File) int { return cmp.Compare(a.Span.Min, b.Span.Min) })
-		if e.readsWhole(leg, files) {
+		if whole {
 			return []slice{{Leg: leg, files: files, kind: wholeSlice}}, nil
 		}
 		// A query of a few series reads little of each file, and has few viewers to share that with.
-		if leg.Grain > 1 || hasWindows(files) || len(files) == 0 || len(e.Tags) > 0 || e.Filter != nil || !e.cacheable() {
+		if leg.Grain > 1 || hasWindows(files) || len(e.Tags) > 0 || e.Filter != nil || !e.cacheable() {
 			return e.divide(leg, files), nil
 		}
 		return e.divideRaw(leg, files), nil
 	})
 }
 
-// A query that names up to fewValues of the tag by which its files are striped reads few series. It reads them again more quickly
+// A query that names up to fewValues of the tag by which its table is striped reads few series. It reads them again more quickly
 // than it could find and add the results of slices, unless it needs over shortLeg of their raw points.
-const fewValues, shortLeg = 16, 2 * time.Minute
+const fewValues, shortLeg = 16, 15 * time.Minute
 
 // readsWhole reports whether a leg is to be one slice, whose result is not kept.
-func (e *execution) readsWhole(leg Leg, files []*model.File) bool {
+func (e *execution) readsWhole(leg Leg) bool {
 	if e.onlyLast() || leg.Grain == 1 && uint64(leg.Span.Max-leg.Span.Min) > uint64(shortLeg) {
 		return false
 	}
-	return slices.ContainsFunc(files, func(file *model.File) bool {
-		values, named := e.Tags[file.Striping.Tag]
-		return named && len(values) <= fewValues
-	})
+	values, named := e.Tags[e.state.Lineage(leg.Table).StripeTag]
+	return named && len(values) <= fewValues
 }
 
 func (s *Selector) cacheable() bool { return !s.rehearses && (s.Match == nil || s.MatchKey != "") }

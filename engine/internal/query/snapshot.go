@@ -56,19 +56,22 @@ func (s *Selector) within(span model.Span) reading.Selection {
 
 // Snapshot admits a request, and holds a state that is as fresh as demanded. It is confined to the scope of the context.
 // The caller must close it.
+//
+// The state is that of the request's arrival. Most ranges end about then, and would cut the files of a later one, whose results
+// no other query could use. A query that had waited would then cost more, and make the next wait longer.
 func (s *Service) Snapshot(ctx context.Context, freshness model.Freshness) (*Snapshot, error) {
-	if !s.admitted.TryAcquire(1) {
-		return nil, model.Refuse(model.Overloaded, "this node already has %d queries", maxQueries)
-	}
 	state, err := s.catalog.State(ctx, freshness)
 	if err != nil {
-		s.admitted.Release(1)
+		return nil, err
+	}
+	taken := time.Now()
+	if err := s.places.take(ctx); err != nil {
 		return nil, err
 	}
 	scope, cache := model.ScopeOf(ctx), s.cache.Access()
 	cache.Confine(scope)
 	return &Snapshot{
-		service: s, state: literalState{stateWithin(scope, state)}, scope: scope, freshness: freshness, taken: time.Now(),
+		service: s, state: literalState{stateWithin(scope, state)}, scope: scope, freshness: freshness, taken: taken,
 		cache: cache, turn: newShare(1), share: newShare(s.memory.Size() / 4), kept: answerSize{held: s.memory.Empty()},
 	}, nil
 }
@@ -80,7 +83,7 @@ func (s *Service) Now() time.Time { return s.catalog.Now() }
 func (s *Snapshot) Close() {
 	s.EndTurn()
 	s.kept.held.Release()
-	s.service.admitted.Release(1)
+	s.service.places.leave()
 }
 
 // EndTurn lets other large queries have the connections until it reads again. Nothing else may use the snapshot meanwhile.

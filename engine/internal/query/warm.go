@@ -143,7 +143,7 @@ func (s *Snapshot) namesByDigest(ctx context.Context, span model.Span, tiers []p
 		}
 	}
 	for _, t := range tiers {
-		files, release, err := s.list(ctx, t.Table, &reading.Selection{Span: span})
+		files, release, err := s.list(ctx, t.Table, &reading.Selection{Span: span}, nil)
 		if err != nil {
 			return nil, err
 		}

@@ -12,6 +12,7 @@ import (
 // what is hidden in it comes from the listing, so nothing here can be out of date. Queries reach it through an Access.
 type Cache struct {
 	objects model.Objects
+	sieves  sieves
 
 	mu       sync.Mutex
 	account  model.Cache
@@ -56,6 +57,7 @@ func (c *cached) size() int64 {
 // NewCache keeps as much as no work needs.
 func NewCache(objects model.Objects, resources model.Resources) *Cache {
 	c := &Cache{objects: objects, byKey: map[entryKey]*list.Element{}, underWay: map[entryKey]*making{}}
+	c.sieves.byFile = map[model.ID]parquetfile.Sieve{}
 	c.account = resources.Cache(model.CacheMemory, func() { c.Size() })
 	return c
 }
@@ -111,6 +113,10 @@ func (c *Cache) put(entry *cached) {
 func (c *Cache) grow(key entryKey, bytes int64) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.growLocked(key, bytes)
+}
+
+func (c *Cache) growLocked(key entryKey, bytes int64) bool {
 	element := c.byKey[key]
 	if element == nil {
 		return false
@@ -154,4 +160,7 @@ func (c *Cache) remove(element *list.Element) {
 	entry := c.recent.Remove(element).(*cached)
 	c.bytes -= entry.size()
 	delete(c.byKey, entry.entryKey)
+	if entry.offset == footerOffset {
+		c.sieves.drop(entry.file)
+	}
 }

@@ -36,6 +36,7 @@ func (p *pipeline) visitKept(ctx context.Context, visit func(*Group) error) (int
 		if kept == nil {
 			return position, nil
 		}
+		access.noteTags(file, kept)
 		if p.passesOver(kept) {
 			continue
 		}
