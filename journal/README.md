@@ -71,7 +71,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [Seven million series on time](seven-million-series.md): Why did the design scale collapse at first?
 - [Counting by blocks of series](blocks.md): How does one look-up serve a whole device?
 - [Encoding ahead, and the second tier](encoding-ahead.md): What is left of a window's gap once nothing is computed in it?
-- [A late point should cost its own size](late-points.md): How could a window be added to, and not made again?
+- [A late point should cost its own size](late-points.md): How is a window added to, and not made again?
 - [Rollups while ingest is overloaded](rollups-under-overload.md): Why did windows fall behind?
 - [What the commands ask, and what they claim](guard-rails.md): When does a command ask before it destroys data?
 

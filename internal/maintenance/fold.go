@@ -209,11 +209,15 @@ func (f *fold) catchUp(view *state.View) {
 	}
 }
 
-func eventsBetween(replica Replica, table string, from, to *state.View) (events []model.Event, err error) {
+func eventsBetween(replica Replica, table string, from, to *state.View) ([]model.Event, error) {
 	if from.Jobs().Table(table) == to.Jobs().Table(table) {
 		return nil, nil
 	}
-	for at := from.Position().Index; at < to.Position().Index; {
+	return eventsAfter(replica, table, from.Position().Index, to)
+}
+
+func eventsAfter(replica Replica, table string, index uint64, to *state.View) (events []model.Event, err error) {
+	for at := index; at < to.Position().Index; {
 		some, through, err := replica.Watch(table, at)
 		if err != nil || through == at {
 			return nil, errors.Join(err, errors.New("the log's recent changes are not at hand"))

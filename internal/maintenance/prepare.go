@@ -17,6 +17,9 @@ func (w *worker) prepare(ctx context.Context, view *state.View, record *logpb.Jo
 		if f, folded := job.Fold.(*fold); folded {
 			return f.prepare(ctx, w, record, job.Budget)
 		}
+		if job.AddsTo != 0 {
+			return w.prepareAddition(ctx, view, record, job)
+		}
 		return w.prepareRollup(ctx, view, record, job.Budget, job.Live)
 	case jobs.Delete:
 		return w.prepareRewrites(ctx, view, record, job)

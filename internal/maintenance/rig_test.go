@@ -267,8 +267,9 @@ type node struct {
 	// bytes counts those of its requests and of their replies.
 	bytes atomic.Int64
 	// backlog is the largest that it has reported.
-	backlog atomic.Int64
-	heir    func() bool
+	backlog  atomic.Int64
+	heir     func() bool
+	foldsAll bool
 
 	mu       sync.Mutex
 	executor model.Executor
@@ -306,7 +307,7 @@ func (c *cluster) newNode(name string, options ...option) *node {
 	}
 	n.runner = NewRunner(Deps{
 		Node: name, Replica: c.replica, Bucket: transfer.New(machine.System(), bucket.Methods{Client: wire{bucket.ClientOf(n), n}}, 4096), Probed: !n.unprobed, Executor: guard.Executor(n.executor, slog.New(slog.DiscardHandler)), Runtime: machine.System(),
-		Logger: slog.New(slog.DiscardHandler), Fenced: func() { n.fenced.Add(1) }, Heir: n.heir,
+		Logger: slog.New(slog.DiscardHandler), Fenced: func() { n.fenced.Add(1) }, Heir: n.heir, FoldsAll: n.foldsAll,
 		Backlog: func(files int) { n.backlog.Store(max(n.backlog.Load(), int64(files))) },
 	})
 	return n

@@ -55,6 +55,7 @@ func (w *worker) rollupTask(view *state.View, job *logpb.Job, budget model.Budge
 	}
 	result := &logpb.JobResult{ReadIndex: view.Position().Index, InputIndex: r.InputIndex(span), Inputs: uint64(len(inputs)), Carried: carried}
 	result.Untagged = len(inputs) > 0 && !w.Executor.Abilities().KeepsTags
+	result.Addable = w.makesAddable(view)
 	return task, result, nil
 }
 

@@ -14,6 +14,7 @@ import (
 var _ interface {
 	model.Streamer
 	model.Folder
+	model.Adder
 	model.Merger
 	model.ObjectDescriber
 	model.Comparer

@@ -35,6 +35,9 @@ func (e *Executor) StreamRewrite(ctx context.Context, objects model.Objects, tas
 	if account.Unchanged = task.OnlyIfHidden && len(account.Deleted) == 0 && account.Expired == 0; account.Unchanged || err != nil {
 		return account, err
 	}
+	if r.addsUp {
+		found.schema.AddRests()
+	}
 	schema := found.schema.Fit(found.rows, found.cells)
 	if r.reader.Objects, err = fetchIfSmall(ctx, r.reader.Objects, task.Inputs); err != nil {
 		return account, err
@@ -81,7 +84,23 @@ func (e *Executor) newRewrite(objects model.Objects, inputs []model.File, budget
 		r.files = append(r.files, &inputs[i])
 	}
 	slices.SortFunc(r.files, func(a, b *model.File) int { return cmp.Compare(a.Span.Min, b.Span.Min) })
+	r.addsUp = shareWindows(r.files)
 	return r
+}
+
+// shareWindows reports whether two jobs may have put rows of one series and window in some files, which are in order of their first time.
+func shareWindows(files []*model.File) bool {
+	for i, file := range files {
+		for _, later := range files[i+1:] {
+			if file.Shard != model.RollupShard || later.Span.Min > file.Span.Max {
+				break
+			}
+			if later.Index != file.Index && later.Striping.Overlaps(file.Striping) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // destination takes a rewrite's rows, in which each point is once.
@@ -119,6 +138,8 @@ type rewrite struct {
 	merged uint64
 	// spelled is set once sparse tags have made a pile hold whole series. All later ones do so from their start.
 	spelled bool
+	// addsUp is set if summaries may have twins. Those must meet in one pile, so that a comparison adds them up alike.
+	addsUp bool
 }
 
 // pass is the rows within a span whose series have a hash that ends in so many bits.
@@ -253,7 +274,7 @@ func (p *passing) pickStep(g *reading.Group, runs []reading.Run, repeatsTexts bo
 
 // relieve writes what it can of the pile. No row that is still to come is before the horizon.
 func (p *passing) relieve(ctx context.Context, horizon int64) error {
-	if p.oneFile || p.pile.OnlySummaries() { // A file holds each point once, and nothing overwrites a summary.
+	if p.oneFile || p.pile.OnlySummaries() && !p.addsUp { // A file holds each point once, and nothing overwrites a summary.
 		p.ahead = true
 		return p.write(ctx, model.AllTime())
 	}

@@ -30,6 +30,12 @@ func SparingTailBytes(size int64) int64 {
 	return min(3*blockBytes/2+size/footerFraction+min(size/keysFraction, gapBytes), TailBytes)
 }
 
+// FooterTailBytes is SparingTailBytes for about the footer alone. A fetch is widened to whole blocks of the seal.
+func FooterTailBytes(size int64) int64 {
+	const leastFooterBytes, footerFraction = 4 << 10, 512
+	return min(leastFooterBytes+size/footerFraction, TailBytes)
+}
+
 // Fetch reads a range of an object.
 type Fetch func(ctx context.Context, offset, length int64) ([]byte, error)
 

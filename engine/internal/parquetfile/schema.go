@@ -185,6 +185,15 @@ func (s Schema) AddField(name string, kind points.Kind) {
 	s[column{name, fieldRoles[kind].name}] = true
 }
 
+// AddRests adds, for each sum, the column of what is lost as two of them are added.
+func (s Schema) AddRests() {
+	for c := range s {
+		if c.kind() == points.Sum {
+			s.AddField(c.Name, points.SumRest)
+		}
+	}
+}
+
 // RewriteSchema returns the columns that every rewritten file has, which keep its rows' versions.
 func RewriteSchema() Schema {
 	return Schema{{"time", timeRole}: true, {"_version", versionRole}: true}

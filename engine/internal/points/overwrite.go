@@ -25,6 +25,7 @@ func (s *sorter) dropOverwritten() {
 		}
 	}
 	c.ages = s.placesOf(rows)
+	s.addUpTwins(&c)
 	byField := map[string][]*Column{}
 	for i := range s.from.Columns {
 		column := &s.from.Columns[i]

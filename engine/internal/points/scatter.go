@@ -24,11 +24,12 @@ func (s *Scatter) Merge(other Scatter) {
 }
 
 // SquaresBetween returns what the distance between two means adds to the Squares of all their numbers.
+// Its conversions forbid fused products, since a merge and its check must come to the same bits on any processor.
 func (s Scatter) SquaresBetween(other Scatter) float64 {
-	near := other.Count * s.Sum
+	near := float64(other.Count * s.Sum)
 	lost := math.FMA(other.Count, s.Sum, -near)
-	apart := math.FMA(s.Count, other.Sum, -near) - lost + (s.Count*other.SumRest - other.Count*s.SumRest)
-	return apart * (apart / max(s.Count*other.Count*(s.Count+other.Count), 1))
+	apart := math.FMA(s.Count, other.Sum, -near) - lost + (float64(s.Count*other.SumRest) - float64(other.Count*s.SumRest))
+	return float64(apart * (apart / max(s.Count*other.Count*(s.Count+other.Count), 1)))
 }
 
 // SquaresGained is SquaresBetween for one number, and so many others with a sum.

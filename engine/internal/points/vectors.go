@@ -54,6 +54,12 @@ func (c *Column) CellAt(row uint32) int {
 	return cell
 }
 
+// CellIn returns a row's cell, if it has one.
+func (c *Column) CellIn(row uint32) (cell int, found bool) {
+	cell = c.CellAt(row)
+	return cell, cell < len(c.Bits) && c.Row(cell) == row
+}
+
 // Add appends a cell that is not a Text.
 func (c *Column) Add(row uint32, bits uint64) {
 	c.Rows, c.Bits = append(c.Rows, row), append(c.Bits, bits)

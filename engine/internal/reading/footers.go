@@ -45,6 +45,9 @@ const (
 // tailBytes returns how much of a file is fetched to open it.
 func (p *pipeline) tailBytes(file *model.File) int64 {
 	size := int64(file.Bytes)
+	if p.Sparing {
+		return parquetfile.FooterTailBytes(size)
+	}
 	if _, cached := p.objects.(*Access); !cached {
 		return min(size, parquetfile.TailBytes)
 	}
@@ -81,6 +84,9 @@ func (p *pipeline) openShort(ctx context.Context, f *openFile, longest int64) (e
 	reads, file := &shortReads{objects: p.objects, longest: longest}, p.Files[f.position]
 	if access, cached := p.objects.(*Access); cached {
 		f.reader, err = access.open(ctx, reads, file, p.tailBytes(file))
+	} else if p.Sparing {
+		f.reader, err = parquetfile.OpenSparingly(ctx, reads, fetchOf(reads, file), file, p.tailBytes(file))
+		err = Blame(file, err)
 	} else {
 		f.reader, err = Open(ctx, reads, file)
 	}

@@ -95,6 +95,8 @@ type Request struct {
 	Files []*model.File
 	// Opened, if set, is shown each file in turn.
 	Opened func(*parquetfile.Reader)
+	// Sparing opens a file by its footer alone. That costs a further request for a small one, and is for a read of little of it.
+	Sparing bool
 	// Wants, if set, is asked in turn about each row group that the selection leaves in question.
 	Wants func(file, group int) bool
 }

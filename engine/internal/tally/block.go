@@ -44,6 +44,8 @@ type Cells struct {
 	blocks []block
 	// scatters has one for each cell of a Count, if the tally keeps Squares.
 	scatters []points.Scatter
+	// offsets is empty unless the cells are the first or last values of summaries.
+	offsets []uint64
 }
 
 // Piece is cells of one slot, in order of time. It excludes To.

@@ -14,6 +14,7 @@ type cell struct {
 	time int64
 	bits uint64
 	// rank is its version in a repair. In a doubt it counts copies. Of a Count it is a position among the scatters that go with the cells.
+	// Of a summary's first or last value it is the offset.
 	rank uint64
 	// slot is numbered from the base of its partition.
 	slot uint32
@@ -69,6 +70,9 @@ func (p *partition) total(field string, cells []cell, scatters []points.Scatter)
 		k.blocks[len(k.blocks)-1].each++
 		if c.kind == points.Count && scatters != nil {
 			k.scatters = append(k.scatters, scatters[c.rank])
+		}
+		if offsetOf(c.kind) != 0 {
+			k.offsets = append(k.offsets, c.rank)
 		}
 	}
 	for kind := range byKind {

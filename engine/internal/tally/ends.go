@@ -22,28 +22,95 @@ var (
 	noWindows       = filled(sourceWindows{math.MaxInt64, math.MinInt64, math.MaxInt64, math.MinInt64})
 )
 
-// addEnds takes a block that lies within the page. It may be given the columns of a summary in any order, since each
-// is judged by the time of its own row.
+// addEnds takes a block that lies within the page. It may be given the columns of a summary in any order, and several
+// summaries of one window, since each value is judged by the time of its own point.
 func (f *fieldSums) addEnds(page *runningPage, c *Cells, b block) {
 	slots, firsts := page.slots[b.slot%pageSlots:][:b.count], page.firsts[b.slot%pageSlots:][:b.count]
 	switch kind := c.Kind; {
 	case !kind.Summarises():
 		keepEnds(slots, firsts, c, b)
-	case kind == points.Count || kind == points.FirstOffset || kind == points.LastOffset:
-		windows := f.windows.page(b.slot/pageSlots, &noWindows)
-		for i := range b.count {
-			p := b.piece(i)
-			windows[p.Slot%pageSlots].add(c, p.From, p.To-1)
+	case kind == points.Count:
+		windows := f.windowsOf(b)
+		for i := range windows {
+			w, p := &windows[i], b.piece(uint32(i))
+			w.first, w.last = min(w.first, c.Times[p.From]), max(w.last, c.Times[p.To-1])
 		}
+	case len(c.offsets) == 0:
 	case kind.IsFirst():
-		for i := range slots {
-			slots[i].keepFirst(&firsts[i], c, b.piece(uint32(i)).From)
+		windows := f.windowsOf(b)
+		for i := range windows {
+			if cell := b.piece(uint32(i)).From; c.pointTime(cell) <= windows[i].firstPoint {
+				windows[i].firstPoint = c.pointTime(cell)
+				slots[i].keepFirst(&firsts[i], c, cell)
+			}
 		}
 	case kind.IsLast():
-		for i := range slots {
-			slots[i].keepLast(c, b.piece(uint32(i)).To-1)
+		windows := f.windowsOf(b)
+		for i := range windows {
+			if cell := b.piece(uint32(i)).To - 1; c.pointTime(cell) >= windows[i].lastPoint {
+				windows[i].lastPoint = c.pointTime(cell)
+				slots[i].keepLast(c, cell)
+			}
 		}
 	}
+}
+
+func (f *fieldSums) windowsOf(b block) []sourceWindows {
+	return f.windows.page(b.slot/pageSlots, &noWindows)[b.slot%pageSlots:][:b.count]
+}
+
+// pointTime returns that of a summary's first or last value.
+func (c *Cells) pointTime(cell uint32) int64 { return c.Times[cell] + int64(c.offsets[cell]) }
+
+// offsetOf returns the kind that times a summary's first or last value, and zero for any other.
+func offsetOf(kind points.Kind) points.Kind {
+	if (kind.IsFirst() || kind.IsLast()) && kind.Value() != 0 {
+		return kind - kind.Value()
+	}
+	return 0
+}
+
+// pairOffsets gives each column of first or last values the offsets of its cells.
+func (g *group) pairOffsets() {
+	type name struct {
+		field string
+		kind  points.Kind
+	}
+	var stored map[name]*points.Column
+	for i := range g.Columns {
+		if c := &g.Columns[i]; c.Kind == points.FirstOffset || c.Kind == points.LastOffset {
+			if stored == nil {
+				stored = map[name]*points.Column{}
+			}
+			stored[name{c.Field, c.Kind}] = c
+		}
+	}
+	g.offsets = points.Resize(g.offsets, len(g.Columns))
+	clear(g.offsets)
+	for i := 0; i < len(g.Columns) && stored != nil; i++ {
+		if c := &g.Columns[i]; offsetOf(c.Kind) != 0 {
+			g.offsets[i] = cellsBeside(c, stored[name{c.Field, offsetOf(c.Kind)}])
+		}
+	}
+}
+
+// cellsBeside returns a column's cells in the rows of some values. It returns nil if it lacks one.
+func cellsBeside(values, column *points.Column) []uint64 {
+	if column == nil {
+		return nil
+	}
+	if len(values.Bits) == len(column.Bits) {
+		return column.Bits
+	}
+	beside := make([]uint64, len(values.Bits))
+	for i := range beside {
+		cell := column.CellAt(values.Row(i))
+		if cell == len(column.Bits) {
+			return nil
+		}
+		beside[i] = column.Bits[cell]
+	}
+	return beside
 }
 
 // keepEnds takes points. It leaves the first values alone while they come in order.
@@ -68,18 +135,6 @@ func (r *running) keepFirst(first *end, c *Cells, cell uint32) {
 func (r *running) keepLast(c *Cells, cell uint32) {
 	if c.Times[cell] >= r.last.time {
 		r.last, r.lastKind = end{c.Times[cell], c.Bits[cell]}, c.Kind
-	}
-}
-
-// add takes the first and last cell of a piece.
-func (w *sourceWindows) add(c *Cells, first, last uint32) {
-	switch c.Kind {
-	case points.FirstOffset:
-		w.firstPoint = min(w.firstPoint, c.Times[first]+int64(c.Bits[first]))
-	case points.LastOffset:
-		w.lastPoint = max(w.lastPoint, c.Times[last]+int64(c.Bits[last]))
-	default:
-		w.first, w.last = min(w.first, c.Times[first]), max(w.last, c.Times[last])
 	}
 }
 

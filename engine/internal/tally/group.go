@@ -21,6 +21,8 @@ type group struct {
 	tags     []groupTag
 	lead     points.Tag
 	sections []section
+	// offsets is by column, as in Cells.
+	offsets [][]uint64
 	// counted is set once it has had its turn.
 	counted *countedGroup
 	// doubtRoom is the tally's, as it was at the present section's first doubt.
@@ -75,6 +77,7 @@ func (t *Tally) newGroup(decoded *reading.Group) *group {
 	if t.Share.fields.length > 0 {
 		g.Columns = slices.DeleteFunc(g.Columns, func(c points.Column) bool { return !t.Share.holdsField(c.Field) })
 	}
+	g.pairOffsets()
 	g.divide(t, runs)
 	if g.scatters = g.scatters[:0]; t.Squares {
 		g.findScatters()
@@ -186,6 +189,7 @@ func (g *group) release() {
 		g.tags[i].Tag = points.Tag{}
 	}
 	clear(g.sections)
+	clear(g.offsets)
 	clear(g.absent.numbers)
 	g.Group, g.lead, g.counted, g.current, g.sections = nil, points.Tag{}, nil, Cells{}, g.sections[:0]
 	g.lookUp, g.suspect.groups = lookUp{tags: g.lookUp.tags[:0]}, nil
@@ -195,7 +199,7 @@ func (g *group) release() {
 // cells returns a column's within a section, which are valid until the next call.
 func (g *group) cells(s *section, column int) *Cells {
 	c := &g.Columns[column]
-	g.current = Cells{c.Field, c.Kind, g.Times, c.Bits, s.blocks, nil}
+	g.current = Cells{c.Field, c.Kind, g.Times, c.Bits, s.blocks, nil, g.offsets[column]}
 	if len(g.scatters) > 0 && c.Kind == points.Count {
 		g.current.scatters = g.scatters[column]
 	}

@@ -178,10 +178,13 @@ func (r *repair) take(g *group, s *section, column int, version uint64) {
 			continue
 		}
 		for i := p.From; i < p.To && c.Times[i] <= r.span.Max; i++ {
-			if len(g.Versions) > 0 {
-				version = g.Versions[g.Columns[column].Row(int(i))]
+			rank := version
+			if len(c.offsets) > 0 {
+				rank = c.offsets[i]
+			} else if len(g.Versions) > 0 {
+				rank = g.Versions[g.Columns[column].Row(int(i))]
 			}
-			held = append(held, cell{c.Times[i], c.Bits[i], version, s.base() + p.Slot, c.Kind})
+			held = append(held, cell{c.Times[i], c.Bits[i], rank, s.base() + p.Slot, c.Kind})
 			if c.scatters != nil {
 				held[len(held)-1].rank, r.scatters = uint64(len(r.scatters)), append(r.scatters, c.scatters[i])
 			}
@@ -203,7 +206,7 @@ func (r *repair) flush(final func(cell) bool) error {
 				values = append(values, c)
 			}
 		}
-		slices.SortFunc(summaries, byPoint)
+		slices.SortFunc(summaries, func(a, b cell) int { return cmp.Or(byPoint(a, b), cmp.Compare(a.rank, b.rank)) })
 		values = distinct(values, func(into *cell, other cell) {
 			if other.rank > into.rank {
 				*into = other

@@ -37,7 +37,7 @@ var rare = []string{
 	"write refused", "a write is saved in part", "abandon", "linger refused", "lossy", "foreign", "foreign refused", "delete", "delete refused", "a rollup's own rows are deleted",
 	"rollup refused", "pause", "clear", "reopen", "drop", "stripe", "clock", "elect", "crash", "restore", "a restore loses a file",
 	"a restore repeats a delete", "a delete is erased", "barrage", "raise", "a conversion", "a rollup shows its first and last values",
-	"a rollup shows a deviation",
+	"a rollup shows a deviation", "a late point is added",
 }
 
 // Those that would begin at an old level, and so need the release, are played at level 6.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/history/meaning"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 const (
@@ -28,6 +29,7 @@ func (p *player) observe() error {
 		if err != nil {
 			return fmt.Errorf("%s %w", table, err)
 		}
+		p.reach("a late point is added", p.hasAddition(table))
 		changed := !slices.Equal(sight.Points, p.sights[table].Points)
 		p.sights[table] = sight
 		if err := p.model.Observe(table, sight, p.now()); err != nil {
@@ -40,6 +42,21 @@ func (p *player) observe() error {
 		}
 	}
 	return p.checkErased()
+}
+
+// hasAddition reports whether two jobs' rows of one window are visible in a rollup.
+func (p *player) hasAddition(table string) bool {
+	var last model.File
+	for file := range p.cluster.replica.View().Files(model.Selection{Table: table, Shard: new(model.RollupShard), Span: model.AllTime()}) {
+		if len(file.PendingDeletes) > 0 {
+			continue
+		}
+		if last.Index != 0 && file.Index != last.Index && file.Span.Min == last.Span.Min && file.Striping.Overlaps(last.Striping) {
+			return true
+		}
+		last = file
+	}
+	return false
 }
 
 // look queries a table around its foreign files, over which the engine rightly refuses to answer.

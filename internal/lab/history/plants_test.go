@@ -19,7 +19,7 @@ var plants = []plant{
 		{rules + "patch.go", "t.load(&record)", "t.load(&record)\nt.progress = before.table.progress"},
 	}},
 	{"a wide window times its last value by the start of the narrow one", "for the first and last", []edit{
-		{"engine/internal/tally/ends.go", "c.Times[last]+int64(c.Bits[last])", "c.Times[last]"},
+		{"engine/internal/tally/ends.go", "windows[i].lastPoint = c.pointTime(cell)", "windows[i].lastPoint = c.Times[cell]"},
 	}},
 	{"a late point is taken under a middle tier that has expired", uncounted, []edit{
 		{rules + "door.go", "v.closedIn(r, span, files); found {", "v.closedIn(r, span, files); found && r.Source == table {"},
@@ -150,7 +150,27 @@ var plants = []plant{
 	}},
 
 	{"a late point makes one stripe of a window that has lost the others", uncounted, []edit{
-		{rules + "dirty.go", "change.Striping = model.Striping{} //", "//"},
+		{rules + "dirty.go", "change.Striping, change.Counted = model.Striping{}, 0 //", "//"},
+	}},
+	{"a late point is added though it overwrites one", overwrites, []edit{
+		{"engine/internal/executor/addition.go", "if err != nil || len(sharing) == 0 {", "if err != nil || len(sharing) >= 0 {"},
+	}},
+	{"a late file is added again by the next job", "which no set of points gives", []edit{
+		{windowsCode + "addition.go", "	return read\n", "	return left.Counted\n"},
+		{"engine/internal/executor/addition.go", "if err != nil || len(sharing) == 0 {", "if err != nil || len(sharing) >= 0 {"},
+	}},
+	{"late points are added to rows that a delete has outdated", undeleted, []edit{
+		{rules + "dirty.go", "Index: env.At.Index, Since: env.Clock.Wall}", "Index: env.At.Index, Since: env.Clock.Wall, Counted: env.At.Index - 1}"},
+		{"internal/maintenance/addition.go", "case hidesRows(event, rollup.Span), len", "case len"},
+	}},
+	{"a late point is added to rows that have expired", uncounted, []edit{
+		{rules + "dirty.go", "change.Striping, change.Counted = model.Striping{}, 0 //", "change.Striping = model.Striping{} //"},
+		{windowsCode + "addition.go", " || !r.whole.Covers(span) {", " {"},
+		{windowsCode + "addition.go", "{&r.taken, &r.surplus, &r.dropped}", "{&r.surplus, &r.dropped}"},
+		{"internal/maintenance/plan/addition.go", " || !hasFiles(r.view, r.name, span) {", " {"},
+	}},
+	{"two rows of one window give the first value of the later one", "for the first and last", []edit{
+		{"engine/internal/tally/ends.go", "c.pointTime(cell) <= windows[i].firstPoint {", "c.Times[cell] <= windows[i].firstPoint {"},
 	}},
 	{"a raw table forgets where it has lost rows", uncounted, []edit{
 		{rules + "whole.go", "s.markGone(table, rows)", ""},
@@ -185,7 +205,7 @@ var plants = []plant{
 		{rules + "raise4.go", "Min: m.watchedFrom(r)", "Min: math.MinInt64"},
 	}},
 	{"a landing is judged by its source's coarse record", "never says that it is whole", []edit{
-		{rules + "rollup.go", "s.deliver(r, made, striping, env)", "for lack := range s.Table(r.Source).lacks(made.Span) {\n\t\t\t\ts.windowsOf(r).Old().Whole.Cut(r.align(lack))\n\t\t\t}\n\t\t\ts.deliver(r, made, striping, env)"},
+		{rules + "rollup.go", "s.deliver(r, made, change, env)", "for lack := range s.Table(r.Source).lacks(made.Span) {\n\t\t\t\ts.windowsOf(r).Old().Whole.Cut(r.align(lack))\n\t\t\t}\n\t\t\ts.deliver(r, made, change, env)"},
 	}},
 	{"a loss leaves whole the windows that wait", uncounted, []edit{
 		{rules + "whole.go", "s.forfeit(r, r.align(rows))", ""},

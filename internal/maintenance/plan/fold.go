@@ -36,7 +36,8 @@ func (r *rollupTurn) offerFolds() {
 		case f.due > soon:
 			r.dueAt(f.due - int64(gateLead))
 		default:
-			if dirty, due := DueSeries(r.view, r.rollup, f.span, soon); due {
+			// An addition is left to the walk over the due windows.
+			if dirty, due := DueSeries(r.view, r.rollup, f.span, soon); due && r.additionTo(f.span) == nil {
 				r.offerPaced(r.jobOf(f, dirty), f.Fold.Size() >= costlySums)
 			}
 		}

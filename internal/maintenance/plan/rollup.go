@@ -42,10 +42,12 @@ type rollupLane struct {
 	lesson lesson
 	// revisions holds those that run, or whose windows rest.
 	revisions []*revision
+	// declined holds the additions that did not land. Their windows are made again.
+	declined []addition
 }
 
 func (r *rollupLane) blank() bool {
-	return !r.resumes && len(r.cuts)+len(r.revisions) == 0 && r.lesson == lesson{}
+	return !r.resumes && len(r.cuts)+len(r.revisions)+len(r.declined) == 0 && r.lesson == lesson{}
 }
 
 func rollsUp(t *tables.Table) bool { return t.Rollup.Active() }
@@ -163,8 +165,12 @@ func (r *rollupTurn) offerFirst(due run, dirty model.Striping) (done int64, room
 		if r.skips(s) {
 			return s.span.Max, true
 		}
-		series = r.seriesFor(s, series)
-		if !r.offerPaced(r.jobFor(s, series), !s.unreadable && s.inputs.bytesOf(series) >= costlyInputs) {
+		job, costly := r.additionTo(s.span), true
+		if job == nil {
+			series = r.seriesFor(s, series)
+			job, costly = r.jobFor(s, series), !s.unreadable && s.inputs.bytesOf(series) >= costlyInputs
+		}
+		if !r.offerPaced(job, costly) {
 			return 0, false
 		}
 	}

@@ -2376,7 +2376,10 @@ type JobResult struct {
 	// Of a rollup: its rows may not carry the tags of the rows that they count.
 	Untagged bool `protobuf:"varint,50,opt,name=untagged,proto3" json:"untagged,omitempty"`
 	// Of a rollup, from level 5: the windows of its span, in order, whose rows it has copied from the rollup's earlier files.
-	Carried       []*JobResult_Windows `protobuf:"bytes,85,rep,name=carried,proto3" json:"carried,omitempty"`
+	Carried []*JobResult_Windows `protobuf:"bytes,85,rep,name=carried,proto3" json:"carried,omitempty"`
+	// Of a rollup, from level 7: a later job may add to its rows. If this one does so, adds_to is the Stretch.counted of its windows.
+	Addable       bool   `protobuf:"varint,610,opt,name=addable,proto3" json:"addable,omitempty"`
+	AddsTo        uint64 `protobuf:"varint,611,opt,name=adds_to,json=addsTo,proto3" json:"adds_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2535,6 +2538,20 @@ func (x *JobResult) GetCarried() []*JobResult_Windows {
 		return x.Carried
 	}
 	return nil
+}
+
+func (x *JobResult) GetAddable() bool {
+	if x != nil {
+		return x.Addable
+	}
+	return false
+}
+
+func (x *JobResult) GetAddsTo() uint64 {
+	if x != nil {
+		return x.AddsTo
+	}
+	return 0
 }
 
 // Checkpoint is a snapshot in the bucket.
@@ -3907,7 +3924,10 @@ type RollupRecord struct {
 	// If there are any, only the series that carry the tags of one of these have a surplus. Their other fields are unset.
 	SurplusOf []*RowDelete `protobuf:"bytes,340,rep,name=surplus_of,json=surplusOf,proto3" json:"surplus_of,omitempty"`
 	// From level 7.
-	Thinned       []*Stretch `protobuf:"bytes,490,rep,name=thinned,proto3" json:"thinned,omitempty"`
+	Thinned []*Stretch `protobuf:"bytes,490,rep,name=thinned,proto3" json:"thinned,omitempty"`
+	// From the entry at addable_at on, the windows from addable_from on have rows that a job may add to.
+	AddableAt     uint64 `protobuf:"varint,610,opt,name=addable_at,json=addableAt,proto3" json:"addable_at,omitempty"`
+	AddableFrom   int64  `protobuf:"varint,611,opt,name=addable_from,json=addableFrom,proto3" json:"addable_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4047,14 +4067,31 @@ func (x *RollupRecord) GetThinned() []*Stretch {
 	return nil
 }
 
+func (x *RollupRecord) GetAddableAt() uint64 {
+	if x != nil {
+		return x.AddableAt
+	}
+	return 0
+}
+
+func (x *RollupRecord) GetAddableFrom() int64 {
+	if x != nil {
+		return x.AddableFrom
+	}
+	return 0
+}
+
 type Stretch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MinTime       int64                  `protobuf:"varint,1,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
-	MaxTime       int64                  `protobuf:"varint,2,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
-	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	Since         int64                  `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
-	Striping      *Striping              `protobuf:"bytes,5,opt,name=striping,proto3" json:"striping,omitempty"`
-	Owed          uint64                 `protobuf:"varint,6,opt,name=owed,proto3" json:"owed,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	MinTime  int64                  `protobuf:"varint,1,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
+	MaxTime  int64                  `protobuf:"varint,2,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
+	Index    uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Since    int64                  `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
+	Striping *Striping              `protobuf:"bytes,5,opt,name=striping,proto3" json:"striping,omitempty"`
+	Owed     uint64                 `protobuf:"varint,6,opt,name=owed,proto3" json:"owed,omitempty"`
+	// From level 7.
+	Counted       uint64 `protobuf:"varint,610,opt,name=counted,proto3" json:"counted,omitempty"`
+	Altered       uint64 `protobuf:"varint,611,opt,name=altered,proto3" json:"altered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4127,6 +4164,20 @@ func (x *Stretch) GetStriping() *Striping {
 func (x *Stretch) GetOwed() uint64 {
 	if x != nil {
 		return x.Owed
+	}
+	return 0
+}
+
+func (x *Stretch) GetCounted() uint64 {
+	if x != nil {
+		return x.Counted
+	}
+	return 0
+}
+
+func (x *Stretch) GetAltered() uint64 {
+	if x != nil {
+		return x.Altered
 	}
 	return 0
 }
@@ -6266,7 +6317,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"unanswered\x18\xfa\x01 \x03(\tR\n" +
 	"unanswered\x12\x17\n" +
 	"\x06sealed\x18\xfb\x01 \x01(\rR\x06sealed\x12\x1d\n" +
-	"\tunsettled\x18\xfc\x01 \x03(\tR\tunsettled\"\xf7\t\n" +
+	"\tunsettled\x18\xfc\x01 \x03(\tR\tunsettled\"\xac\n" +
+	"\n" +
 	"\tJobResult\x12\x1d\n" +
 	"\n" +
 	"read_index\x18\x01 \x01(\x04R\treadIndex\x12\x1f\n" +
@@ -6290,7 +6342,9 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\aremoved\x18\x11 \x03(\v2!.keelson.log.v1.JobResult.RemovalR\aremoved\x126\n" +
 	"\x06passes\x18\x12 \x03(\v2\x1e.keelson.log.v1.JobResult.PassR\x06passes\x12\x1a\n" +
 	"\buntagged\x182 \x01(\bR\buntagged\x12;\n" +
-	"\acarried\x18U \x03(\v2!.keelson.log.v1.JobResult.WindowsR\acarried\x1a?\n" +
+	"\acarried\x18U \x03(\v2!.keelson.log.v1.JobResult.WindowsR\acarried\x12\x19\n" +
+	"\aaddable\x18\xe2\x04 \x01(\bR\aaddable\x12\x18\n" +
+	"\aadds_to\x18\xe3\x04 \x01(\x04R\x06addsTo\x1a?\n" +
 	"\aWindows\x12\x19\n" +
 	"\bmin_time\x18\x01 \x01(\x03R\aminTime\x12\x19\n" +
 	"\bmax_time\x18\x02 \x01(\x03R\amaxTime\x1a5\n" +
@@ -6460,7 +6514,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\vReservation\x12\x12\n" +
 	"\x04into\x18\x01 \x01(\tR\x04into\x12\x16\n" +
 	"\x06window\x18\x02 \x01(\x03R\x06window\x121\n" +
-	"\awindows\x18\x03 \x03(\v2\x17.keelson.log.v1.StretchR\awindows\"\xb2\x05\n" +
+	"\awindows\x18\x03 \x03(\v2\x17.keelson.log.v1.StretchR\awindows\"\xf6\x05\n" +
 	"\fRollupRecord\x12.\n" +
 	"\x06policy\x18\x01 \x01(\v2\x16.keelson.log.v1.PolicyR\x06policy\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x18\n" +
@@ -6477,14 +6531,19 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\adropped\x18\xe7\x01 \x03(\v2\x17.keelson.log.v1.StretchR\adropped\x129\n" +
 	"\n" +
 	"surplus_of\x18\xd4\x02 \x03(\v2\x19.keelson.log.v1.RowDeleteR\tsurplusOf\x122\n" +
-	"\athinned\x18\xea\x03 \x03(\v2\x17.keelson.log.v1.StretchR\athinned\"\xb5\x01\n" +
+	"\athinned\x18\xea\x03 \x03(\v2\x17.keelson.log.v1.StretchR\athinned\x12\x1e\n" +
+	"\n" +
+	"addable_at\x18\xe2\x04 \x01(\x04R\taddableAt\x12\"\n" +
+	"\faddable_from\x18\xe3\x04 \x01(\x03R\vaddableFrom\"\xeb\x01\n" +
 	"\aStretch\x12\x19\n" +
 	"\bmin_time\x18\x01 \x01(\x03R\aminTime\x12\x19\n" +
 	"\bmax_time\x18\x02 \x01(\x03R\amaxTime\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x03R\x05since\x124\n" +
 	"\bstriping\x18\x05 \x01(\v2\x18.keelson.log.v1.StripingR\bstriping\x12\x12\n" +
-	"\x04owed\x18\x06 \x01(\x04R\x04owed\"\x9a\x03\n" +
+	"\x04owed\x18\x06 \x01(\x04R\x04owed\x12\x19\n" +
+	"\acounted\x18\xe2\x04 \x01(\x04R\acounted\x12\x19\n" +
+	"\aaltered\x18\xe3\x04 \x01(\x04R\aaltered\"\x9a\x03\n" +
 	"\n" +
 	"TableState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +

@@ -24,6 +24,9 @@ type Stretch struct {
 	// Owed is set while the stretch's rollup rows are wrong, and not only old: they count deleted rows, or
 	// a file of them is lost. It is the index that a job must have read to put that right.
 	Owed uint64
+	// Counted, unless zero, is an index as of which the stretch's rollup rows count their source, and after which that has only
+	// gained files. Altered is the index of the last change that did more.
+	Counted, Altered uint64
 }
 
 // IsOwed reports whether Owed is set.
@@ -31,7 +34,10 @@ func (s Stretch) IsOwed() bool { return s.Owed != 0 }
 
 // With adds another change to a dirty stretch.
 func (s Stretch) With(o Stretch) Stretch {
-	return Stretch{s.Span, max(s.Index, o.Index), min(s.Since, o.Since), s.Striping.Union(o.Striping), max(s.Owed, o.Owed)}
+	return Stretch{
+		Span: s.Span, Index: max(s.Index, o.Index), Since: min(s.Since, o.Since), Striping: s.Striping.Union(o.Striping),
+		Owed: max(s.Owed, o.Owed), Counted: min(s.Counted, o.Counted), Altered: max(s.Altered, o.Altered),
+	}
 }
 
 // Timeline is a set of disjoint stretches. It holds spans and not windows, so a file that reaches
@@ -247,12 +253,15 @@ func (t *Timeline) Proto() (stored []*logpb.Stretch) {
 }
 
 func (s Stretch) proto() *logpb.Stretch {
-	return &logpb.Stretch{MinTime: s.Min, MaxTime: s.Max, Index: s.Index, Since: s.Since, Striping: StripingProto(s.Striping), Owed: s.Owed}
+	return &logpb.Stretch{
+		MinTime: s.Min, MaxTime: s.Max, Index: s.Index, Since: s.Since, Striping: StripingProto(s.Striping),
+		Owed: s.Owed, Counted: s.Counted, Altered: s.Altered,
+	}
 }
 
 // Load undoes Proto.
 func (t *Timeline) Load(stored []*logpb.Stretch) {
 	for _, s := range stored {
-		t.Put(Stretch{Of(s), s.Index, s.Since, StripingOf(s), s.Owed})
+		t.Put(Stretch{Of(s), s.Index, s.Since, StripingOf(s), s.Owed, s.Counted, s.Altered})
 	}
 }

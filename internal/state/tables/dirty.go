@@ -19,8 +19,7 @@ import (
 const MaxWaiting = 131_072
 
 // markAbove makes dirty the windows that a file has rows in.
-func (s *State) markAbove(f *model.File, env jobs.Env) {
-	change := changeAt(f.Span, env)
+func (s *State) markAbove(f *model.File, change spans.Stretch, env jobs.Env) {
 	change.Striping = f.Striping
 	for r := range s.RollupsOf(f.Table) {
 		for change.Span = range s.touchedBy(f, r, env.Catalog) {
@@ -88,7 +87,7 @@ func (s *State) mark(r *Tier, change spans.Stretch, env jobs.Env) {
 		return
 	}
 	if r = s.edit(r.Into).Rollup; !s.trusting && !r.windows.Whole().Covers(span) {
-		change.Striping = model.Striping{} // The other series may be missing too.
+		change.Striping, change.Counted = model.Striping{}, 0 // The other series may be missing too.
 		for open := range r.windows.Frozen().Gaps(span, r.Window) {
 			s.grant(r, open)
 		}

@@ -192,6 +192,7 @@ func (s *State) record(add, remove []model.File, env jobs.Env) {
 		s.noteOldCopy(name, files)
 		s.noteOldWindows(name, files)
 		if r := s.Table(name).Rollup; r != nil && env.TakenBack {
+			s.windowsOf(r).Unaddable()
 			s.replaceWindows(r, files, env)
 			continue
 		}
@@ -199,7 +200,7 @@ func (s *State) record(add, remove []model.File, env jobs.Env) {
 			for r := range s.above(name) {
 				s.thaw(r, files[i].Span, env)
 			}
-			s.markAbove(&files[i], env)
+			s.markAbove(&files[i], gainAt(files[i].Span, env), env)
 		}
 	}
 	var lost []model.File
@@ -209,7 +210,7 @@ func (s *State) record(add, remove []model.File, env jobs.Env) {
 			continue
 		}
 		for i := range files {
-			s.markAbove(&files[i], env)
+			s.markAbove(&files[i], changeAt(files[i].Span, env), env)
 		}
 		s.noteRemoval(name, files, env)
 		s.tidy(name, env)

@@ -209,7 +209,7 @@ func (s *State) Forgo(rollup string, env jobs.Env) {
 			}
 		}
 		s.markShort(r, owed.Span)
-		s.deliver(r, owed, model.Striping{}, env)
+		s.deliver(r, owed, changeAt(owed.Span, env), env)
 		s.windowsOf(r).Forgiven(owed)
 	}
 	s.finishErasures(rollup, env)

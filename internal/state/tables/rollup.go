@@ -100,15 +100,22 @@ func (s *State) landRollup(job *logpb.Job, result *logpb.JobResult, env jobs.Env
 	if err != nil {
 		return err
 	}
-	shields := s.Table(r.Into).shields(span)
-	remove, more := earlierRollups(env.Catalog, r.Into, span, striping, shields)
-	standing := s.standingAt(r, span)
+	shields, standing := s.Table(r.Into).shields(span), s.standingAt(r, span)
+	var remove []model.File
+	var more bool
+	if result.AddsTo == 0 {
+		remove, more = earlierRollups(env.Catalog, r.Into, span, striping, shields)
+	} else if err := s.checkAddition(r, job, result); err != nil {
+		return err
+	}
+	firstEmpty := s.emptyFrom(r, result, env.Catalog)
 	if pending := s.Table(r.Into).finalDeletes(); (more || len(standing) > 0) && pending >= maxPending {
 		return model.Refuse(model.Overloaded, "table %q has %d pending deletes and revisions, which is the limit", r.Into, pending)
 	}
 	if err := s.swap(add, remove, env); err != nil {
 		return err
 	}
+	s.noteAddable(r, result, firstEmpty, env)
 	if more {
 		revision := &logpb.RowDelete{Id: job.Id, MinTime: span.Min, MaxTime: span.Max, Shard: new(model.RollupShard), Striping: job.Striping, Revision: true, Erases: r.windows.Owes(span)}
 		for i := range add {
@@ -126,12 +133,19 @@ func (s *State) landRollup(job *logpb.Job, result *logpb.JobResult, env jobs.Env
 	changed, files, bytes := more || len(add)+len(remove) > 0, result.Inputs, jobs.TotalBytes(add)
 	for _, part := range parts {
 		for _, made := range s.settle(r, job, part, result.ReadIndex) {
+			change := changeAt(made.Span, env)
+			if !more && len(remove)+len(standing) == 0 && !made.IsOwed() {
+				change = gainAt(made.Span, env)
+			}
+			if change.Striping = striping; result.AddsTo != 0 {
+				change.Striping = made.Striping
+			}
 			if changed {
-				s.deliver(r, made, striping, env)
+				s.deliver(r, made, change, env)
 			}
 		}
 		if changed || result.Inputs > 0 {
-			s.jobs.RecordRun(job, env, &logpb.Run{MinTime: part.Min, MaxTime: part.Max, Into: r.Into, Striping: job.Striping, InputIndex: result.InputIndex, Files: files, Bytes: bytes, Revision: more || len(remove) > 0})
+			s.jobs.RecordRun(job, env, &logpb.Run{MinTime: part.Min, MaxTime: part.Max, Into: r.Into, Striping: job.Striping, InputIndex: result.InputIndex, Files: files, Bytes: bytes, Revision: more || len(remove) > 0 || result.AddsTo != 0})
 			files, bytes = 0, 0 // The job's first run has counted them.
 		}
 	}
@@ -162,9 +176,10 @@ func (s *State) settle(r *Tier, job *logpb.Job, span model.Span, read uint64) []
 }
 
 // deliver makes the windows above a landed stretch dirty. They have waited for as long as it did.
-func (s *State) deliver(r *Tier, made spans.Stretch, striping model.Striping, env jobs.Env) {
+func (s *State) deliver(r *Tier, made, delivered spans.Stretch, env jobs.Env) {
+	delivered.Since = made.Since
 	for above := range s.RollupsOf(r.Into) {
-		change := spans.Stretch{Span: made.Span, Index: env.At.Index, Since: made.Since, Striping: striping}
+		change := delivered
 		owed := made.IsOwed() && !above.Cleared && s.mayHold(above, above.align(made.Span), env.Catalog)
 		if owed && s.trusting {
 			change.Owed = env.At.Index

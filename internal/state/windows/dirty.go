@@ -23,7 +23,7 @@ const (
 // Written takes a change to whole windows. Once there are many dirty stretches, it asks about the span that this one
 // would have with its neighbours.
 func (r *Record) Written(change spans.Stretch, joining func(hull model.Span) Joining) {
-	if r.dirty.IsHot(change.Span) {
+	if change = r.classify(change); r.dirty.IsHot(change.Span) {
 		r.dirty.Blend(change)
 		return
 	}
@@ -43,7 +43,7 @@ func (r *Record) Written(change spans.Stretch, joining func(hull model.Span) Joi
 
 // join takes a change's neighbours out of the dirty windows, and returns fewer stretches that stand for them all.
 func (r *Record) join(hull model.Span, change spans.Stretch, how Joining) []spans.Stretch {
-	joined := spans.Stretch{Span: hull, Index: change.Index, Since: change.Since, Striping: change.Striping}
+	joined := r.classify(spans.Stretch{Span: hull, Index: change.Index, Since: change.Since, Striping: change.Striping})
 	var owed []spans.Stretch
 	for _, old := range append(r.dirty.Cut(hull), change) {
 		if old.IsOwed() && how == Join {
@@ -69,6 +69,7 @@ func (r *Record) Made(landing Landing) []spans.Stretch {
 	made := r.dirty.Cut(landing.Span)
 	for _, left := range made {
 		rest, partly := left.Striping.Without(landing.Striping)
+		left.Counted = r.countedAfter(left, landing.Read, partly)
 		switch {
 		case left.Index <= landing.Read && !partly:
 			continue

@@ -17,13 +17,14 @@ func (r *Record) Store(to *logpb.RollupRecord) {
 	to.Dirty, to.Frozen, to.Sealed = r.dirty.Proto(), r.frozen.Proto(), r.sealed.Proto()
 	to.Whole, to.Taken, to.Untagged = r.whole.Proto(), r.taken.Proto(), r.untagged
 	to.Surplus, to.SurplusOf, to.Dropped = r.surplus.Proto(), r.surplusOf, r.dropped.Proto()
-	to.Thinned = r.thinned.Proto()
+	to.Thinned, to.AddableAt, to.AddableFrom = r.thinned.Proto(), r.addable.at, r.addable.from
 	to.Short, to.Lapsed = r.short.Proto(), r.lapsed.Proto()
 }
 
 // Load undoes Store.
 func Load(stored *logpb.RollupRecord) Record {
 	r := Record{size: stored.Policy.GetWindow(), surplusOf: stored.SurplusOf, untagged: stored.Untagged}
+	r.addable = addable{stored.AddableAt, stored.AddableFrom}
 	r.dirty.Load(stored.Dirty)
 	r.frozen.Load(stored.Frozen)
 	r.sealed.Load(stored.Sealed)

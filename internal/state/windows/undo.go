@@ -42,6 +42,7 @@ func (r *Record) Restore(span model.Span, before *Record) {
 	if span, _ = spans.Split(span, r.size); span.Min > span.Max {
 		return
 	}
+	r.Unaddable()
 	if before.surplus.Overlaps(span) {
 		r.Kept(span, before.surplusOf) // Its series may have been forgotten. Its windows are put right below.
 	}

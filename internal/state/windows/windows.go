@@ -41,6 +41,7 @@ type Record struct {
 	thinned                                               spans.Timeline
 	surplusOf                                             Series
 	untagged                                              bool
+	addable                                               addable
 
 	// short and lapsed are level 3's, which has no whole and no taken.
 	short, lapsed spans.Timeline

@@ -1,0 +1,53 @@
+package plan
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/guard"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// A late point in memory takes up to lateExpansion times what MemoryFor allows, since it may be all that its series has.
+	lateExpansion = 8
+	// maxDeclined bounds the additions of which a lane remembers that they did not land.
+	maxDeclined = 64
+)
+
+// addition names one by its first window, and the index on which it builds.
+type addition struct {
+	start   int64
+	counted uint64
+}
+
+// additionTo returns a job that sums only the late files of some due windows, or nil if those are to be made again. Small
+// windows are, so that they keep one row for each series.
+func (r *rollupTurn) additionTo(span model.Span) *Job {
+	own := addition{span.Min, r.view.Jobs().Counted(r.rollup, span)}
+	if own.counted == 0 || slices.Contains(r.declined, own) || r.isTaken(span) || !hasFiles(r.view, r.name, span) {
+		return nil
+	}
+	if _, adds := guard.As[model.Adder](r.executor); !adds {
+		return nil
+	}
+	var all, newer uint64
+	for file := range r.files(r.rollup.Source, span) {
+		if all += bytesWithin(&file, span); file.Index > own.counted { // It may be a merge of earlier ones.
+			newer += bytesWithin(&file, span)
+		}
+	}
+	if all < costlyInputs*windowsIn(span, r.rollup.Window) && !r.folds.folding.All {
+		return nil
+	}
+	job := &Job{Record: r.view.Jobs().NewRollupJob(r.rollup, span, model.Striping{}), AddsTo: own.counted}
+	job.setBudget(r.rollup.Into, r.memory.MemoryFor(lateExpansion*newer+costlyInputs), int(min(1+newer/outputBytes, maxOutputs)))
+	job.Budget.Splittable = true
+	lane := r.rollupLane
+	job.ended = func(outcome Outcome, _ time.Duration) {
+		if outcome != Landed {
+			lane.declined = append(lane.declined[max(len(lane.declined)+1-maxDeclined, 0):], own)
+		}
+	}
+	return job
+}
