@@ -173,7 +173,7 @@ Readers that share a certificate choose their own names, so behind one proxy an 
 Evicting the oldest would pass the test as it stands, but would let the thief push out the readers that are listed. Today those keep their places until they restart, or until the whole roster is full and their host has the most.
 
 A second model agrees for readers that share a key, as they do by default. But the first had held that all readers must. `keelson issue node reader --name` already gives a reader a certificate of its own, and the places go by role and host alone.
-To count them by the certificate's name too would confine a thief to the readers whose key it has. That is possible, and was not built.
+To count them by the certificate's name too would confine a thief to the readers whose key it has. That has since been built.
 
 ## A key that nobody can seal
 

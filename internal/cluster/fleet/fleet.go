@@ -79,8 +79,8 @@ func (f *Fleet) Attends(id uint64) bool { return f.attending(f.byID[id]) }
 func (f *Fleet) Remove(id uint64) { f.learner(id).removed = true }
 
 // Attend takes the report of a learner that this node feeds.
-func (f *Fleet) Attend(members roster.Roster, m roster.Member, host string, ask *peerpb.Ask) {
-	l := f.learnerFrom(m.ID, roster.OriginOf(m.Role, host))
+func (f *Fleet) Attend(members roster.Roster, m roster.Member, source string, ask *peerpb.Ask) {
+	l := f.learnerFrom(m.ID, roster.OriginOf(m.Role, source))
 	l.Member, l.fed, l.heard, l.leaving, l.removed = m, true, *f.now, l.leaving || ask.GetLeaving(), false
 	l.applied, l.staleness, l.build = ask.GetApplied(), time.Duration(ask.GetStaleness()), ask.GetBuild().Model()
 	l.condition, l.zone = ask.GetCondition().Model(), ask.ValidZone()

@@ -221,7 +221,7 @@ func (c httpCall) identify(self Identity, roles []model.Role) (Identity, error) 
 	}}
 	from.Bucket, from.Certified = h.Get("Keelson-Bucket"), c.network.Credentials != nil
 	from.Level = level.Level(unhex(h.Get("Keelson-Level")))
-	from.Host, _, _ = net.SplitHostPort(c.request.RemoteAddr) // The server has formatted it.
+	from.Source = sourceOf(c.request)
 	if h.Get("Upgrade") != protocol {
 		return from, fmt.Errorf("%s speaks %s, not %.40q", self.Name, protocol, h.Get("Upgrade"))
 	}
@@ -229,6 +229,14 @@ func (c httpCall) identify(self Identity, roles []model.Role) (Identity, error) 
 		return from, err
 	}
 	return from, c.network.checkRole(c.request.TLS, from.Role)
+}
+
+func sourceOf(r *http.Request) string {
+	host, _, _ := net.SplitHostPort(r.RemoteAddr) // The server has formatted it.
+	if r.TLS == nil || len(r.TLS.PeerCertificates) == 0 {
+		return host
+	}
+	return r.TLS.PeerCertificates[0].Subject.CommonName + " " + host
 }
 
 func hex(n uint64) string { return strconv.FormatUint(n, 16) }

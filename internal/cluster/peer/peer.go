@@ -108,8 +108,8 @@ type Identity struct {
 	Converting bool
 	// Certified is set on a caller whose certificate proved its role.
 	Certified bool
-	// Host is where a caller's connection comes from, which it cannot choose as it can its address.
-	Host string
+	// Source is the name in a caller's certificate and the host that its connection comes from. It can choose neither, as it can its name and its address.
+	Source string
 }
 
 // Admit returns why this node takes no connection from a caller that asks for the given id, or nil.

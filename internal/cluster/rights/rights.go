@@ -33,8 +33,8 @@ type Learner struct {
 	// Certified is set if a certificate proved the role. Otherwise the cluster is on loopback, where
 	// every program has every right.
 	Certified bool
-	// Host is where its connection comes from.
-	Host string
+	// Source is that of its peer.Identity.
+	Source string
 }
 
 // LearnerID returns the member id of the process that drew boot. Every learner can read the ids in

@@ -262,8 +262,8 @@ func (c *Core) unheard() (ids []uint64) {
 }
 
 // Attend takes the report of a learner that this node feeds.
-func (c *Core) Attend(m roster.Member, host string, ask *peerpb.Ask) {
-	c.fleet.Attend(c.roster, m, host, ask)
+func (c *Core) Attend(m roster.Member, source string, ask *peerpb.Ask) {
+	c.fleet.Attend(c.roster, m, source, ask)
 }
 
 // reportFleet tells the other writers of the learners that this one feeds.

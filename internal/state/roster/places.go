@@ -15,13 +15,13 @@ const (
 	MaxPerOrigin = 2000
 )
 
-// Origin stands for a role and the host that a learner's connection comes from. All readers share
-// one credential and choose their own names and ids, so nothing else tells one from another.
+// Origin stands for a role, the name in a learner's certificate and the host that its connection comes from.
+// Learners choose their own names and ids, so nothing else tells one from another.
 type Origin uint64
 
-// OriginOf returns the origin of a role's learners on a host.
-func OriginOf(role model.Role, host string) Origin {
-	return Origin(xxhash.Sum64String(string(role) + "@" + host))
+// OriginOf returns the origin of a role's learners that have one peer.Identity.Source.
+func OriginOf(role model.Role, source string) Origin {
+	return Origin(xxhash.Sum64String(string(role) + "@" + source))
 }
 
 // Places shares the roster's places for readers and compactors among their origins. However many
