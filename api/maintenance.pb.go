@@ -2334,6 +2334,8 @@ type Policy struct {
 	HeldBackBy string `protobuf:"bytes,13,opt,name=held_back_by,json=heldBackBy,proto3" json:"held_back_by,omitempty"`
 	// Of a retention: release 79c5c2f has restored the cluster, and expired rows stay until its take-back has run or the sweep is released.
 	AwaitsTakeBack bool `protobuf:"varint,14,opt,name=awaits_take_back,json=awaitsTakeBack,proto3" json:"awaits_take_back,omitempty"`
+	// Its table is a pattern, and each new table that matches gets a copy of the policy.
+	Pattern bool `protobuf:"varint,720,opt,name=pattern,proto3" json:"pattern,omitempty"`
 	// How much of that wait has passed with nothing landing and no job running.
 	Idle          *durationpb.Duration `protobuf:"bytes,20,opt,name=idle,proto3" json:"idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2471,6 +2473,13 @@ func (x *Policy) GetHeldBackBy() string {
 func (x *Policy) GetAwaitsTakeBack() bool {
 	if x != nil {
 		return x.AwaitsTakeBack
+	}
+	return false
+}
+
+func (x *Policy) GetPattern() bool {
+	if x != nil {
+		return x.Pattern
 	}
 	return false
 }
@@ -3623,7 +3632,7 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x10ListRunsResponse\x12#\n" +
 	"\x04runs\x18\x01 \x03(\v2\x0f.keelson.v1.RunR\x04runs\x12\x1c\n" +
 	"\tforgotten\x18\x02 \x01(\x04R\tforgotten\x12$\n" +
-	"\x04read\x18\x03 \x01(\v2\x10.keelson.v1.ReadR\x04read\"\xdc\x04\n" +
+	"\x04read\x18\x03 \x01(\v2\x10.keelson.v1.ReadR\x04read\"\xf7\x04\n" +
 	"\x06Policy\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12-\n" +
@@ -3642,7 +3651,8 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"wholeUntil\x12 \n" +
 	"\fheld_back_by\x18\r \x01(\tR\n" +
 	"heldBackBy\x12(\n" +
-	"\x10awaits_take_back\x18\x0e \x01(\bR\x0eawaitsTakeBack\x12-\n" +
+	"\x10awaits_take_back\x18\x0e \x01(\bR\x0eawaitsTakeBack\x12\x19\n" +
+	"\apattern\x18\xd0\x05 \x01(\bR\apattern\x12-\n" +
 	"\x04idle\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\x04idle\"0\n" +
 	"\x06Stripe\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +

@@ -52,6 +52,7 @@ var scenes = map[string]func(*stage){
 	"operating/lost-region.md":           (*stage).openWithStandby,
 	"operating/monitoring.md":            (*stage).openUnderTLS,
 	"operating/points-stop.md":           (*stage).openUnderTLS,
+	"operating/policy-file.md":           (*stage).openWithAPolicyFile,
 	"operating/rehearse.md":              (*stage).openForRehearsal,
 	"operating/replace-the-authority.md": func(s *stage) { s.layOut(local.Config{Writers: 1}) },
 	"operating/README.md":                func(s *stage) { s.open(); s.kill("writer-2") },
@@ -230,6 +231,13 @@ func (s *stage) open() { s.openWith(local.Config{Writers: 3, Readers: 1}) }
 func (s *stage) openWithData() {
 	s.open()
 	s.write("wind", newYear)
+}
+
+// openWithAPolicyFile saves the page's own block of YAML.
+func (s *stage) openWithAPolicyFile() {
+	s.openWithData()
+	text := regexp.MustCompile("(?s)```yaml\n(.*?)```").FindStringSubmatch(s.page)[1]
+	s.check(os.WriteFile(filepath.Join(s.shell.dir, "policies.yaml"), []byte(text), 0o600))
 }
 
 func (s *stage) openUnderTLS() {

@@ -22,7 +22,7 @@ import (
 var transcriptBlock = regexp.MustCompile("(?s)```console\n(.*?)```")
 
 // varying matches what differs from run to run. All else that a transcript shows must be printed as it stands.
-var varying = regexp.MustCompile(`(^\d+ )?\d{4}-\d\d-\d\dT[\d:.]+Z|\b([Ii]ndex|term|undo) \d+|\bat most \S+ stale|\blinearizable|\bfor [\d.]+m?s|\bwriter-\d|\b[0-9A-Z]{26}\b`)
+var varying = regexp.MustCompile(`(^\d+ )?\d{4}-\d\d-\d\dT[\d:.]+Z|\b([Ii]ndex|term|undo) \d+(,\d+)*|\bat most \S+ stale|\blinearizable|\bfor [\d.]+m?s|\bwriter-\d|\b[0-9A-Z]{26}\b`)
 
 // suggestion matches a command that another one prints.
 var suggestion = regexp.MustCompile("keelson [^`\n]+")

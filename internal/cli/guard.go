@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 )
 
 // guard holds the flags of the commands that destroy data. No variable sets them.
@@ -46,7 +47,7 @@ func (g guard) allows(ctx context.Context, s *session, r *retriable, table, chan
 		return false, unchanged(err)
 	}
 	impacts := impactsOf(answer)
-	if !slices.ContainsFunc(impacts, func(i *api.Impact) bool { return i.GetTableFiles() > 0 }) {
+	if !slices.ContainsFunc(impacts, func(i *api.Impact) bool { return i.GetTableFiles() > 0 }) && !strings.Contains(table, tables.Wildcard) {
 		fmt.Fprintf(s.Err, "Note: table %q has no files. `keelson files` lists the tables that do.\n", table)
 	}
 	summary := fmt.Sprintf("%s affects %s.", change, describeImpact(impacts[0]))

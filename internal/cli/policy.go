@@ -17,6 +17,8 @@ import (
 
 type policyCommand struct {
 	List            policyList      `cmd:"" default:"1" help:"List the policies, and how late each is."`
+	Export          policyExport    `cmd:"" help:"Print the policies as a file."`
+	Apply           policyApply     `cmd:"" help:"Show how a file differs from the policies, and make them as it says."`
 	Retention       policyRetention `cmd:"" help:"Set how long a table keeps its data."`
 	Rollup          policyRollup    `cmd:"" help:"Aggregate a table into another, window by window. A table may have several."`
 	Stripe          policyStripe    `cmd:"" help:"Name the tag by which compaction spreads a table's series over files."`
@@ -38,7 +40,7 @@ type policyChange struct {
 }
 
 type policyRetention struct {
-	Table string        `arg:"" help:"The table."`
+	Table string        `arg:"" help:"The table, or a pattern for new tables, such as 'wind*'."`
 	Keep  time.Duration `arg:"" help:"How long to keep data, such as 30d."`
 	guard
 	policyChange
@@ -62,12 +64,12 @@ func (c *policyRetention) Run(ctx context.Context, s *session) error {
 	if !stood || !c.fresh {
 		defer offerUndo(ctx, s, saved.Index)
 	}
-	defer notePause(ctx, s, "retention", c.Table, "")
+	defer noteIdle(ctx, s, "retention", c.Table, "")
 	return s.showf(saved, "%s keeps %s of data, from index %d.", c.Table, formatDuration(c.Keep), saved.Index)
 }
 
 type policyRollup struct {
-	Table  string         `arg:"" help:"The table of raw data."`
+	Table  string         `arg:"" help:"The table of raw data, or a pattern for new tables."`
 	Into   string         `required:"" placeholder:"TABLE" help:"The table that takes the aggregates."`
 	Window time.Duration  `required:"" help:"The length of a window, such as 5m."`
 	Delay  *time.Duration `placeholder:"DURATION" help:"How long to wait for late data after a window ends."`
@@ -88,15 +90,21 @@ func (c *policyRollup) Run(ctx context.Context, s *session) error {
 	if err != nil {
 		return c.failure(err)
 	}
-	defer notePause(ctx, s, "rollup", c.Table, c.Into)
+	defer noteIdle(ctx, s, "rollup", c.Table, c.Into)
 	return s.showf(saved, "%s rolls up into %s every %s, from index %d.", c.Table, c.Into, formatDuration(c.Window), saved.Index)
 }
 
-// notePause says if a policy that has just been set is paused. The order is saved, so nothing here may fail it.
-func notePause(ctx context.Context, s *session, kind, table, into string) {
+// noteIdle says if a policy that has just been set is a pattern, or is paused. The order is saved, so nothing here may fail it.
+func noteIdle(ctx context.Context, s *session, kind, table, into string) {
 	listed, _ := call(ctx, s, s.Maintenance.ListPolicies, &api.ListPoliciesRequest{Table: table})
 	for _, policy := range listed.GetPolicies() {
-		if policy.Kind == kind && policy.Table == table && policy.Into == into && policy.Paused {
+		if policy.Kind != kind || policy.Table != table || policy.Into != into {
+			continue
+		}
+		if policy.Pattern {
+			fmt.Fprintf(s.Err, "%s is a pattern. New tables get this %s, and those that exist do not.\n", printable(table), kind)
+		}
+		if policy.Paused {
 			fmt.Fprintf(s.Err, "The %s is paused, and does nothing until `%s`.\n", kind, health.ResumeCommand(policy))
 		}
 	}
@@ -242,6 +250,9 @@ func describeState(p *api.Policy) string {
 	state := "active"
 	if p.Paused {
 		state = "paused"
+	}
+	if p.Pattern {
+		state += ", for new tables"
 	}
 	if p.HeldBackBy != "" {
 		state += "; waits for " + p.HeldBackBy

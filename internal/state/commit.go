@@ -7,6 +7,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -72,6 +73,10 @@ func (s *State) commitDecoded(change model.Change, takenBack bool) error {
 	if err := s.jobs.CheckForeign(&change, env); err != nil {
 		return err
 	}
+	heirs, err := s.heirsOf(change, env)
+	if err != nil {
+		return err
+	}
 	if err := s.backdate(change); err != nil {
 		return err
 	}
@@ -81,6 +86,7 @@ func (s *State) commitDecoded(change model.Change, takenBack bool) error {
 	for i := range change.Add {
 		s.ids.use(change.Add[i].ID)
 	}
+	s.jobs.Inherit(heirs, change.Add, env)
 	s.jobs.RecordForeign(&change, env)
 	s.jobs.RecordSchemas(change.Add, change.Schemas, env)
 	s.catalog.Swap(change.Add, change.Remove)
@@ -90,6 +96,14 @@ func (s *State) commitDecoded(change model.Change, takenBack bool) error {
 	s.jobs.RecordOrigins(change.Origins, change.AsOf)
 	s.jobs.Record(change.Add, change.Remove, env)
 	return nil
+}
+
+// heirsOf returns the tables that a change begins, and that a pattern gives policies. Rows that a backup or a restore brings back begin none.
+func (s *State) heirsOf(change model.Change, env jobs.Env) ([]tables.Heir, error) {
+	if env.TakenBack || s.decoder.part != NoCopy {
+		return nil, nil
+	}
+	return s.jobs.Heirs(change.Add, env)
 }
 
 func (s *State) backdate(change model.Change) error {

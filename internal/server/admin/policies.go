@@ -88,6 +88,9 @@ func (s Maintenance) screenRollup(ctx context.Context, view *state.View, order *
 
 // setPolicy returns the index to give as ifIndex. It is an earlier one if the policy was already as ordered.
 func (s Maintenance) setPolicy(ctx context.Context, id string, order *logpb.Order, erase bool) (uint64, error) {
+	if err := s.markPattern(ctx, order); err != nil {
+		return 0, err
+	}
 	if err := s.askForWindow(ctx, id, order, erase); err != nil {
 		return 0, err
 	}

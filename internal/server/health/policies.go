@@ -37,7 +37,7 @@ func retentionOf(look service.Look, t *tables.Table, now time.Time) *api.Policy 
 		late, heldBy = awaits, nil
 	}
 	policy := &api.Policy{
-		Kind: jobs.KindName(jobs.Retention), Table: t.Name, Paused: t.Retention.Paused, Index: t.Retention.Index,
+		Kind: jobs.KindName(jobs.Retention), Table: t.Name, Paused: t.Retention.Paused, Index: t.Retention.Index, Pattern: t.Retention.Pattern,
 		Keep: durationpb.New(time.Duration(t.Retention.Keep)), Late: durationpb.New(late), AwaitsTakeBack: awaits > 0,
 		Idle: durationpb.New(view.Jobs().Idle(jobs.Retention, t.Name, late, now)),
 	}
@@ -56,7 +56,7 @@ func rollupOf(look service.Look, r *tables.Tier, now time.Time) *api.Policy {
 	counted.Min = work.WholeFrom(r, view, view.Clock().Wall)
 	late := work.RollupLate(r, now)
 	policy := &api.Policy{
-		Kind: jobs.KindName(jobs.Rollup), Table: r.Source, Into: r.Into, Paused: r.Paused, Index: r.Index, Spec: r.Spec,
+		Kind: jobs.KindName(jobs.Rollup), Table: r.Source, Into: r.Into, Paused: r.Paused, Index: r.Index, Pattern: r.Pattern, Spec: r.Spec,
 		Window: durationpb.New(time.Duration(r.Window)), Delay: durationpb.New(time.Duration(r.Delay)), Late: durationpb.New(late),
 		Idle: durationpb.New(rollupIdle(work, r, late, now)),
 	}

@@ -1328,6 +1328,8 @@ type Policy struct {
 	Paused bool   `protobuf:"varint,8,opt,name=paused,proto3" json:"paused,omitempty"`
 	// A rollup begins with the window that holds this instant. Absent, it takes all of time.
 	From *int64 `protobuf:"varint,9,opt,name=from,proto3,oneof" json:"from,omitempty"`
+	// From level 7: its table is a pattern, which has no rows. Each new table that matches gets a copy of the policy.
+	Pattern bool `protobuf:"varint,720,opt,name=pattern,proto3" json:"pattern,omitempty"`
 	// From level 7: what a rollup makes, in the executor's own terms. Like the window, it lasts as long as the rows do.
 	Spec          string `protobuf:"bytes,700,opt,name=spec,proto3" json:"spec,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1425,6 +1427,13 @@ func (x *Policy) GetFrom() int64 {
 		return *x.From
 	}
 	return 0
+}
+
+func (x *Policy) GetPattern() bool {
+	if x != nil {
+		return x.Pattern
+	}
+	return false
 }
 
 func (x *Policy) GetSpec() string {
@@ -6184,7 +6193,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\bmax_time\x18\x02 \x01(\x03R\amaxTime\"6\n" +
 	"\bStriping\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\tR\x03tag\x12\x18\n" +
-	"\astripes\x18\x02 \x01(\x06R\astripes\"\x80\x02\n" +
+	"\astripes\x18\x02 \x01(\x06R\astripes\"\x9b\x02\n" +
 	"\x06Policy\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.keelson.log.v1.JobKindR\x04kind\x12\x12\n" +
 	"\x04keep\x18\x02 \x01(\x03R\x04keep\x12\x12\n" +
@@ -6194,7 +6203,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x0e\n" +
 	"\x02at\x18\a \x01(\x03R\x02at\x12\x16\n" +
 	"\x06paused\x18\b \x01(\bR\x06paused\x12\x17\n" +
-	"\x04from\x18\t \x01(\x03H\x00R\x04from\x88\x01\x01\x12\x13\n" +
+	"\x04from\x18\t \x01(\x03H\x00R\x04from\x88\x01\x01\x12\x19\n" +
+	"\apattern\x18\xd0\x05 \x01(\bR\apattern\x12\x13\n" +
 	"\x04spec\x18\xbc\x05 \x01(\tR\x04specB\a\n" +
 	"\x05_from\"\xca\x05\n" +
 	"\tRowDelete\x12\x0e\n" +

@@ -100,6 +100,9 @@ func (v *View) closed(table string, span model.Span, files jobs.Lister) (model.S
 
 // uncountable is closed, but for the windows that are reserved for take-back.
 func (v *View) uncountable(table string, span model.Span, files jobs.Lister) (model.Span, error) {
+	if v.isPattern(v.Table(table)) {
+		return span, model.Refuse(model.Precondition, "%q is a pattern for the policies of new tables, and takes no rows", table)
+	}
 	if r := v.Table(table).Rollup; r != nil {
 		return span, model.Refuse(model.Precondition, "table %q holds the rollups of %q, and takes no other rows", table, r.Source)
 	}
@@ -150,6 +153,7 @@ func (v *View) Policy(table string, files jobs.Lister, clock jobs.Clock) model.P
 	t := v.Table(table)
 	checkNoOldCopy := sync.OnceValue(func() error { return v.checkNoOldCopy(table, files) })
 	policy := model.Policy{Cutoff: t.cutoff(clock.Now), Grain: t.Grain, RoundedUntil: v.roundedUntil, StripeTag: t.StripeTag, Origin: t.Origin, Door: door{v, table, files, checkNoOldCopy}}
+	policy.Cutoff = max(policy.Cutoff, v.firstCutoff(table, files, clock.Now))
 	policy.Full, policy.Schema = v.checkOriginRoom(table) != nil, v.Table(v.Root(table)).Schema
 	for r := range v.RollupsOf(table) {
 		if window := time.Duration(r.Window); !r.Cleared && (policy.Window == 0 || window < policy.Window) {

@@ -78,6 +78,7 @@ func (v *View) planSet(order *logpb.Order, policy *logpb.Policy, files jobs.List
 	}
 	stamp := func(s *State, env jobs.Env) {
 		policy.Index, policy.At, policy.Paused = env.At.Index, env.Clock.Wall, old.GetPaused()
+		policy.Pattern = policy.Pattern || old.GetPattern() // A restore sets policies too.
 		s.jobs.ForgetPolicy(policy.Kind, table, policy.Into)
 	}
 	if policy.Kind == jobs.Retention {

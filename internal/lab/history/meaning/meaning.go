@@ -185,6 +185,8 @@ type Model struct {
 
 	tables map[string]*table
 	rules  Rules
+	// patterns holds the policies for the tables that have yet to begin.
+	patterns patterns
 	// doubted holds the times that restores have gone back over.
 	doubted []Span
 	givenUp []givenUp

@@ -24,6 +24,9 @@ const (
 
 // Write saves a point. Every rollup above owes it from then on, whatever its status.
 func (m *Model) Write(name string, p Point) error {
+	if err := m.begin(name); err != nil {
+		return err
+	}
 	t := m.table(name)
 	if m.forgettable(t) {
 		m.redefine(t, Rollup{})
@@ -287,6 +290,9 @@ func (m *Model) Reopen(name string, span Span, now Time) error {
 
 // MustTakeWrite reports whether nothing could keep a rollup from counting a point.
 func (m *Model) MustTakeWrite(name string, p Point, now Time) bool {
+	if keep := m.firstKeep(name); keep > 0 && p.Time < now-keep {
+		return false
+	}
 	t := m.table(name)
 	return t.raw() && p.Time >= now-m.keptFor(t) && m.isOpen(t, p, now) && !m.isStoodOn(name, p)
 }

@@ -1,0 +1,44 @@
+package e2e_test
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
+)
+
+func TestAPolicyFileIsAppliedBehindTheGuardRailsAndUndone(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c := cluster{localtest.NewAsShipped(t, local.Config{Writers: 1}), t, nil}
+	c.check(c.Start(c.ctx()))
+	c.check(c.postLines(c.ctx(), c.leader(), "wind power=1 1767225600000000000"))
+	c.keelson("policy", "rollup", "wind", "--into", "wind_1d", "--window", "1d")
+	c.keelson("policy", "retention", "sun", "9d")
+	before, file := c.keelson("policy", "export"), filepath.Join(t.TempDir(), "policies.yaml")
+	apply := func(text string, flags ...string) outcome {
+		c.check(os.WriteFile(file, []byte(text), 0o600))
+		return c.try(append([]string{"policy", "apply", file}, flags...)...)
+	}
+	unchanged := func(after string) {
+		if now := c.keelson("policy", "export"); now != before {
+			t.Fatalf("after %s, the policies are:\n%s", after, now)
+		}
+	}
+
+	apply("tables: [{name: wind}]").expect(t, 1, "cleared", "--yes")
+	apply("tables: [{name: wind, retention: 1h, rollups: [{into: wind_1d, window: 1d}]}]").expect(t, 1, "large change")
+	apply("tables: [{name: sun, retention: 1h}]", "--dry-run").expect(t, 0, "~ sun: keep 1h, in place of keep 9d")
+	apply("tables: [{name: sun, retention: 1h, rollups: [{into: wind, window: 1h}]}]").expect(t, 1, "Applied 0 of 2 changes")
+	unchanged("refusals")
+
+	applied := apply(`tables: [{name: wind, retention: 1h}, {name: sun}, {name: "*", retention: 1d, rollups: [{into: "*_1h", window: 1h}]}]`, "--yes").expect(t, 0, "Applied 5 of 5")
+	c.keelson("undo", "--yes", regexp.MustCompile(`keelson undo ([\d,]+)`).FindStringSubmatch(applied.err)[1])
+	c.check(c.postLines(c.ctx(), c.leader(), "tide level=1"))
+	unchanged("the undo")
+	c.try("query", "SELECT count(power) FROM wind").expect(t, 0, " 1")
+}

@@ -1,0 +1,216 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// ordersAtOnce lets many orders share each wait for the archive.
+const ordersAtOnce = 64
+
+type policyApply struct {
+	File string `arg:"" help:"The file, in the form that export prints. With - it is read from standard input."`
+	guard
+}
+
+func (policyApply) Help() string {
+	return "Each table that the file lists gets just the policies that it has there. Other tables stay as they are."
+}
+
+// applied is an edit, and what has become of it.
+type applied struct {
+	policyEdit
+	impact *api.Impact
+	// index is zero until the order is known to be saved.
+	index uint64
+}
+
+func (c *policyApply) Run(ctx context.Context, s *session) error {
+	file, err := c.read(s.In)
+	if err != nil {
+		return unchanged(fmt.Errorf("%s: %w", c.File, err))
+	}
+	listed, err := call(ctx, s, s.Maintenance.ListPolicies, &api.ListPoliciesRequest{})
+	if err != nil {
+		return unchanged(err)
+	}
+	edits, unlisted := diffPolicies(listed, file)
+	steps := make([]applied, len(edits))
+	for i, edit := range edits {
+		steps[i].policyEdit = edit
+	}
+	if err := eachStep(steps, func(step *applied) error { return step.rehearse(ctx, s) }); err != nil {
+		return unchanged(err)
+	}
+	out := s.Out
+	if s.JSON {
+		out = s.Err
+		defer printSteps(s.Out, steps)
+	}
+	printDifference(out, steps, unlisted)
+	if c.DryRun || len(steps) == 0 {
+		fmt.Fprintln(out, "Nothing was changed.")
+		return nil
+	}
+	if warning := c.warning(steps); warning != "" {
+		if err := s.confirm(ctx, c.Yes, warning, "apply"); err != nil {
+			return unchanged(err)
+		}
+	}
+	return c.carryOut(ctx, s, out, steps)
+}
+
+func (c *policyApply) read(input io.Reader) (policyFile, error) {
+	if c.File == "-" {
+		return readPolicyFile(input)
+	}
+	file, err := os.Open(c.File)
+	if err != nil {
+		return policyFile{}, err
+	}
+	defer file.Close()
+	return readPolicyFile(file)
+}
+
+// warning is empty if the edits need no question.
+func (c *policyApply) warning(steps []applied) string {
+	switch {
+	case c.Erase:
+		return "These changes are final at once, and cannot be undone."
+	case slices.ContainsFunc(steps, func(step applied) bool { return step.impact.GetLarge() }):
+		return "That is a large change."
+	case slices.ContainsFunc(steps, func(step applied) bool { return step.phase == clearingRollups }):
+		return "A rollup that is cleared counts no more points, and they expire without it."
+	}
+	return ""
+}
+
+func (c *policyApply) carryOut(ctx context.Context, s *session, out io.Writer, steps []applied) (err error) {
+	for rest := steps; len(rest) > 0 && err == nil; {
+		end := 1
+		for end < len(rest) && comparePhases(rest[0].policyEdit, rest[end].policyEdit) == 0 {
+			end++
+		}
+		err = eachStep(rest[:end], func(step *applied) error { return step.order(ctx, s, c.Erase) })
+		rest = rest[end:]
+	}
+	saved := slices.DeleteFunc(slices.Clone(steps), func(step applied) bool { return step.index == 0 })
+	fmt.Fprintf(out, "Applied %d of %s.\n", len(saved), count(len(steps), "change"))
+	offerUndoOfAll(ctx, s, saved)
+	if err != nil {
+		return fmt.Errorf("%w; once that is mended, the same command makes the changes that are left", err)
+	}
+	return nil
+}
+
+// eachStep begins no step after one has failed, and lets those that have begun end, so that their outcomes are known.
+func eachStep(steps []applied, do func(*applied) error) error {
+	var group errgroup.Group
+	var failed atomic.Bool
+	group.SetLimit(ordersAtOnce)
+	for i := 0; i < len(steps) && !failed.Load(); i++ {
+		group.Go(func() error {
+			if err := do(&steps[i]); err != nil {
+				failed.Store(true)
+				return fmt.Errorf("%s: %w", strings.TrimLeft(steps[i].String(), "+-~ "), err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// rehearse measures what a retention would take.
+func (a *applied) rehearse(ctx context.Context, s *session) error {
+	if a.phase != keepingLess {
+		return nil
+	}
+	answer, err := call(ctx, s, s.Maintenance.SetRetention, &api.SetRetentionRequest{Table: a.table, Keep: a.wanted.Keep, DryRun: true})
+	a.impact = answer.GetImpact()
+	return err
+}
+
+// order is refused if someone has set the policy since it was listed.
+func (a *applied) order(ctx context.Context, s *session, erase bool) (err error) {
+	id, ifIndex, p := model.NewID().String(), new(a.old.GetIndex()), a.wanted
+	var answer interface{ GetIndex() uint64 }
+	switch {
+	case a.stripe != "":
+		answer, err = call(ctx, s, s.Maintenance.SetStripe, &api.SetStripeRequest{Id: id, Table: a.table, Tag: a.stripe})
+	case p == nil:
+		answer, err = call(ctx, s, s.Maintenance.ClearPolicy, &api.PolicyRequest{Id: id, Table: a.table, Kind: a.old.Kind, Into: a.old.Into, IfIndex: ifIndex, Erase: erase})
+	case p.Into == "":
+		answer, err = call(ctx, s, s.Maintenance.SetRetention, &api.SetRetentionRequest{Id: id, Table: a.table, Keep: p.Keep, IfIndex: ifIndex, Erase: erase})
+	default:
+		answer, err = call(ctx, s, s.Maintenance.SetRollup, &api.SetRollupRequest{
+			Id: id, Table: a.table, Into: p.Into, Window: p.Window, Delay: p.Delay, From: p.From, Spec: p.Spec, IfIndex: ifIndex,
+		})
+	}
+	a.index = answer.GetIndex()
+	return err
+}
+
+func printDifference(out io.Writer, steps []applied, unlisted int) {
+	for _, step := range steps {
+		if step.impact.GetFiles() > 0 {
+			fmt.Fprintf(out, "%s. That affects %s.\n", step, describeImpact(step.impact))
+		} else {
+			fmt.Fprintln(out, step)
+		}
+	}
+	if len(steps) == 0 {
+		fmt.Fprintln(out, "The cluster has the policies of the file.")
+	}
+	if unlisted > 0 {
+		fmt.Fprintf(out, "Not in the file, and left as it is: %s with policies.\n", count(unlisted, "table"))
+	}
+}
+
+func printSteps(out io.Writer, steps []applied) {
+	type change struct {
+		Table  string `json:"table"`
+		Change string `json:"change"`
+		Index  uint64 `json:"index,string"`
+	}
+	changes := make([]change, len(steps))
+	for i, step := range steps {
+		changes[i] = change{step.table, step.String(), step.index}
+	}
+	_ = json.NewEncoder(out).Encode(map[string]any{"changes": changes}) // fails only if nobody reads it
+}
+
+// offerUndoOfAll names those of some orders that can be undone. They are saved, so nothing here may fail them.
+func offerUndoOfAll(ctx context.Context, s *session, saved []applied) {
+	if len(saved) > tables.MaxUndone {
+		fmt.Fprintln(s.Err, "If that was a mistake, apply the earlier file. The rows that a shorter retention hides return until its order is final.")
+		return
+	}
+	_ = eachStep(saved, func(step *applied) error {
+		listed, _ := call(ctx, s, s.Maintenance.ListOrders, &api.ListOrdersRequest{Index: step.index})
+		if !slices.ContainsFunc(listed.GetOrders(), func(o *api.Order) bool { return o.Index == step.index && o.UndoUntil != nil }) {
+			step.index = 0
+		}
+		return nil
+	})
+	var indexes []uint64
+	for _, step := range saved {
+		if step.index != 0 {
+			indexes = append(indexes, step.index)
+		}
+	}
+	if slices.Sort(indexes); len(indexes) > 0 {
+		fmt.Fprintf(s.Err, "If that was a mistake, run `keelson undo %s`.\n", strings.ReplaceAll(strings.Trim(fmt.Sprint(indexes), "[]"), " ", ","))
+	}
+}
