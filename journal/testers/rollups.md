@@ -29,6 +29,8 @@ To try again was useless. Release b27aac5c does the same. The refusal now says t
 
 - On writers of 256 and 512 MiB, some rollups logged "the executor shows no sign of life". They landed with right answers. Release b27aac5c logs that too, and the cores were overloaded.
 - With 20,000 fields, a compactor of 256 MiB refused a merge or two in each of three runs, as one that needed 95 MiB where it had 93. Later merges went on. One whole run of b27aac5c had no such refusal.
+  It was mended later. A merge reserved three times the worst that a packed row group can decode to, where those groups are sized for two, and never let its pile go under 16 MiB. A test's merge asked for 135 MiB.
+  With both changed, a real compactor of 256 MiB merged 840,000 such rows and peaked at 173 MiB.
 - In the first of those runs, the writer reached 280 MiB and had a second large table. It was built with coverage. A plain build with only the 20,000 fields stayed under 230 MiB.
 
 Retention, restores, paged readers and the full 140 gateways were not tried.

@@ -24,6 +24,9 @@ type extent struct{ decoded, largestGroup float64 }
 
 func (x *extent) include(file *parquetfile.Reader) {
 	all, largest := file.DecodedBytes()
+	if file.Packed() { // The estimate is for a column to each cell. Such a group is sized so that the least node has room for two.
+		largest = largest * 2 / rowCopies
+	}
 	x.decoded, x.largestGroup = x.decoded+all, max(x.largestGroup, largest)
 }
 
@@ -35,6 +38,8 @@ func (r *rewrite) reserve(ctx context.Context, memory model.Memory, x extent, st
 	fixed := int64(stored) + int64(min(rowCopies*x.largestGroup, reading.MostGroupBytes))
 	fits := max(size/2-fixed, size/8) / (rowCopies + 1)
 	least := min(spellingGrowth*x.decoded+tinyPileBytes, leastPileBytes, float64(size/rowCopies))
+	// More passes are better than none, so beside a large row group the pile gives way. Size leaves a quarter of the part to others.
+	least = min(least, float64((size*4/3-fixed)/(rowCopies+1)))
 	pile := min(int64(r.memory), int64(max(min(2*x.decoded, float64(fits)), least)))
 	r.memory, r.mostMemory, r.reader.Ahead = int(pile), int(max(pile, min(size/rowCopies, mostPileBytes))), pile/2
 	var table string
