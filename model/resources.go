@@ -26,7 +26,9 @@ const (
 	// IngestWork reads writes that may still be refused, and FlushWork encodes those that were accepted.
 	IngestWork Work = "ingest"
 	FlushWork  Work = "flush"
+	// QueryWork is the short turns of queries, and ScanWork their reading of many series.
 	QueryWork  Work = "query"
+	ScanWork   Work = "scan"
 	RollupWork Work = "rollup"
 	// RewriteWork is merges, the checks of merges, and the copies that deletes make.
 	RewriteWork Work = "rewrite"

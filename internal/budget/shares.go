@@ -94,7 +94,8 @@ var shares = map[model.Part]row{
 // weights says how the cores are shared among the kinds of work that wait for one. Folds and flushes come first,
 // since their points were accepted, and a merge last, since nobody waits for it.
 var weights = map[model.Work]int64{
-	fold: 8, model.FlushWork: 8, model.IngestWork: 4, model.RollupWork: 4, model.QueryWork: 2, model.RewriteWork: 2, Listing: 2, standby: 1,
+	fold: 8, model.FlushWork: 8, model.IngestWork: 4, model.RollupWork: 4, model.QueryWork: 2, model.ScanWork: 1,
+	model.RewriteWork: 2, Listing: 2, standby: 1,
 }
 
 // The folds of the leader and of the other writers. See Folding.

@@ -13,22 +13,21 @@ func (r *Reader) Sieve() Sieve {
 	if slices.ContainsFunc(r.groups, func(g rowGroup) bool { return g.keptDirectory() == nil }) {
 		return nil
 	}
-	var hashes []uint64
+	values := 0
+	for i := range r.groups {
+		values += len(r.groups[i].keptDirectory().byValue)
+	}
+	s := make(Sieve, 1+values/valuesPerWord)
 	for i := range r.groups {
 		for _, element := range r.groups[i].keptDirectory().byValue {
-			hashes = append(hashes, element>>32<<32)
+			word, bits := s.place(element)
+			*word |= bits
 		}
-	}
-	hashes = slices.Compact(hashes)
-	s := make(Sieve, 1+len(hashes)/valuesPerWord)
-	for _, hash := range hashes {
-		word, bits := s.place(hash)
-		*word |= bits
 	}
 	return s
 }
 
-// place takes a hash whose low half is zero.
+// place looks only at the high half of a hash.
 func (s Sieve) place(hash uint64) (word *uint64, bits uint64) {
 	const golden = 0x9e3779b97f4a7c15
 	mixed := hash >> 32 * golden

@@ -58,6 +58,8 @@ type aggregate struct {
 	lines map[lineKey]*line
 	// order holds the lines as they were made, until they are sorted.
 	order []*line
+	// spare is room for the next order.
+	spare []*line
 	// bySlot is by field. It holds nil for the slots that have yet to be seen.
 	bySlot      map[string][]*line
 	rows, slots int

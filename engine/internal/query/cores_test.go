@@ -1,6 +1,7 @@
 package query
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"testing"
@@ -8,7 +9,12 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/internal/budget"
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 func TestARepairWithLittleMemoryCountsEachPointOnce(t *testing.T) {
@@ -51,5 +57,35 @@ func TestQueriesThatWaitForTheBucketHoldNoCore(t *testing.T) {
 		if all.Wait(); time.Since(began) != roundTrip {
 			t.Errorf("100 queries took %v", time.Since(began))
 		}
+	})
+}
+
+func TestAScanDoesNotWaitBehindEveryShortQueryForEachRowGroup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const files, short, turn = 50, 200, time.Millisecond
+		n := newFakeNode()
+		n.Budget = budget.New(budget.Config{Cores: 2})
+		for i := range files { // They overlap, and so make one slice.
+			n.MustLoad(t, fmt.Sprintf("m,s=%d f=1 0\nm,s=%[1]d f=1 %d", i, time.Hour))
+		}
+		n.Queries = New(n, n)
+		busy, stop := context.WithCancel(t.Context())
+		var others sync.WaitGroup
+		for range short {
+			others.Go(func() {
+				for busy.Err() == nil {
+					_, _ = cores.Do(busy, n.Queries.cores, func() (bool, error) { return machine.Sleep(busy, turn), nil })
+				}
+			})
+		}
+		synctest.Wait()
+		began := time.Now()
+		selector := Selector{Table: "m", Span: model.AllTime(), Fields: []string{"f"}, Match: func(context.Context, points.Series) bool { return true }}
+		groups := aggregated(t, n.Queries, selector, Aggregation{Needs: Sums})
+		if rounds := time.Since(began) / (short / 2 * turn); groups[0].Fields.Of("f")[0].Count != 2*files || rounds > files/5 {
+			t.Errorf("it waited for all others %d times", rounds)
+		}
+		stop()
+		others.Wait()
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/engine/internal/tasks"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 const (
@@ -191,9 +192,11 @@ func (e *execution) resultOf(ctx context.Context, part slice) (*partial, error) 
 
 // scan reads a slice's files. The memory of what it gives to keep is counted only during that call.
 func (e *execution) scan(ctx context.Context, part slice, keep func(*aggregate)) error {
-	l := listed{files: part.files, selection: e.selection(part.Leg), memory: e.service.small}
+	l := listed{files: part.files, selection: e.selection(part.Leg), memory: e.service.small, few: part.kind == wholeSlice}
 	if part.Grain > 1 {
 		l.memory = min(l.memory, scanBytes)
+	} else if part.kind == timeSlice && e.Filter == nil && len(e.Tags) == 0 {
+		l.memory = max(l.memory, e.service.memoryToCompare(part.files))
 	}
 	how := shape{
 		Aggregation: e.Aggregation, span: part.Span, grain: part.Grain,
@@ -209,6 +212,24 @@ func (e *execution) scan(ctx context.Context, part slice, keep func(*aggregate))
 		}
 		return err
 	})
+}
+
+// memoryToCompare returns what a tally needs to tell that interleaved files share no point, given them in order of their start.
+// A parallel backfill leaves such files. With less memory it would read them again and again.
+func (s *Service) memoryToCompare(files []*model.File) int64 {
+	const fewestRows, bytesPerRow, mostBytes, neighbours = 256 << 10, 24, 48 << 20, model.StripeCount
+	var rows uint64
+	interleaved := false
+	for i, file := range files {
+		rows += file.Rows
+		interleaved = interleaved || slices.ContainsFunc(files[max(i-neighbours, 0):i], func(earlier *model.File) bool {
+			return earlier.Span.Overlaps(file.Span) && earlier.Striping.Overlaps(file.Striping)
+		})
+	}
+	if !interleaved || rows < fewestRows {
+		return 0
+	}
+	return min(int64(min(rows*bytesPerRow, mostBytes)), s.memory.Size()/8)
 }
 
 func (e *execution) rowsOf(ctx context.Context, l listed, how shape) (*aggregate, error) {

@@ -1,11 +1,15 @@
 package query
 
 import (
+	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
+	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -30,5 +34,21 @@ func TestARepeatedBackfillIsCountedWithMoreMemoryAndNotInManyPasses(t *testing.T
 	}
 	if count := n.Total(t, "m", "f").Count; count != series*times {
 		t.Errorf("the query counts %d points", count)
+	}
+}
+
+func TestInterleavedFilesThatShareNoPointAreReadOnce(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	const series, times = 14_000, 72
+	n := newFakeNode()
+	for file := range 2 {
+		n.WriteTimes(t, series, times, func(at int) bool { return at/3%2 == file })
+	}
+	var runs atomic.Int64
+	selector := Selector{Table: "m", Span: model.AllTime(), Fields: []string{"f"}, Match: func(context.Context, points.Series) bool { return runs.Add(1) > 0 }}
+	groups := aggregated(t, n.Queries, selector, Aggregation{Needs: Totals})
+	if count := groups[0].Fields.Of("f")[0].Count; count != series*times || runs.Load() > 3*series {
+		t.Errorf("it counts %d points, and met each series %d times in 2 files", count, runs.Load()/series)
 	}
 }

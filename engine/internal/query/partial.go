@@ -166,7 +166,7 @@ type joiner struct {
 
 func (a *aggregate) joining(lines int) joiner {
 	j := joiner{a, a.order}
-	a.order = make([]*line, 0, max(len(j.old), lines))
+	a.order, a.spare = slices.Grow(a.spare[:0], max(len(j.old), lines)), j.old
 	return j
 }
 

@@ -32,7 +32,7 @@ func TestTheMapOfPointsCatchesPlantedBugs(t *testing.T) {
 		"a last value from before the range": {"aggregate.go", "Last.Time < start", "Last.Time < min(start, 0)"},
 		"a cut batch with no times":          {"open.go", "result.spans = uncut.spans", "result.spans = uncut.spans[:0]"},
 		"a cut batch that ends too early":    {"open.go", "uncut.Span.Max = batch.files[0].Span.Max", "uncut.Span.Max--"},
-		"a sieve that lacks a value":         {"../parquetfile/sieve.go", "range hashes {", "range hashes[1:] {"},
+		"a sieve that lacks a value":         {"../parquetfile/sieve.go", "byValue {", "byValue[1:] {"},
 		"a key without the condition":        {"slice.go", "e.filterKey(), ", `"", `},
 		"a test before overwrites settle":    {"filtered.go", "again.Min <= again.Max", "again.Min < again.Max"},
 		"the older write of a point":         {"gather.go", "versionOf(order[same]) > ", "versionOf(order[same]) < "},

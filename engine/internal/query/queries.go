@@ -62,6 +62,8 @@ type Service struct {
 	connections share
 	// reads is the part of the memory that all reads together may have. The rest is left for answers, which cannot wait for it.
 	reads share
+	// streams counts the answers of any length that run or wait, and streamMemory what those that run are expected to take.
+	streams, streamMemory share
 	// small is the memory of a small query. large, if set, takes the place of a large one's share.
 	small, large int64
 	habits       habits
@@ -76,6 +78,7 @@ func New(c host.Catalog, objects model.Objects) *Service {
 		catalog: c, objects: objects, cache: reading.NewCache(objects, resources),
 		cores: resources.Cores(model.QueryWork), memory: resources.Memory(model.QueryMemory),
 		places: newPlaces(maxQueries), connections: newShare(int64(keelson.UploadsAtOnce())), small: smallQueryBytes,
+		streams: newShare(mostStreams), streamMemory: newShare(resources.Memory(model.QueryMemory).Size() * 3 / 4),
 		reads: newShare(resources.Memory(model.QueryMemory).Size() / 2), PartPoints: int(resources.Memory(model.QueryMemory).Size() / memoryPerPartPoint),
 	}
 }
@@ -113,6 +116,8 @@ type listed struct {
 	reader    reading.Reader
 	memory    int64
 	large     bool
+	// few is set if it reads little of each file.
+	few bool
 	// held grows with the answer. It is nil for a query of roomyQueryBytes or more.
 	held model.Reservation
 }
@@ -194,7 +199,10 @@ func (s *Service) reader(objects model.Objects) reading.Reader {
 }
 
 func (s *Snapshot) reserveAndAnswer(ctx context.Context, l listed, answer answerer) error {
-	l.reader = s.Reader()
+	// A scan takes a core once for each row group, and its viewers all wait for it. Among hundreds of short queries it would never end.
+	if l.reader = s.Reader(); !l.few {
+		l.reader.Cores = s.service.catalog.Resources().Cores(model.ScanWork)
+	}
 	mostAhead := l.reader.Ahead
 	if !l.large {
 		l.reader.Ahead = min(mostAhead, leastAheadBytes)

@@ -266,7 +266,7 @@ func (p *pipeline) passesOver(file *parquetfile.Reader) bool {
 }
 
 func (p *pipeline) mayCarry(file *parquetfile.Reader, group int) bool {
-	return len(p.Tags) == 0 || file.MayHold(group, p.sought) && file.MayCarry(group, p.Tags)
+	return len(p.Tags) == 0 || file.MayCarry(group, p.Tags) && file.MayHold(group, p.sought)
 }
 
 func (p *pipeline) fetch(ctx context.Context) error {

@@ -42,9 +42,10 @@ func (c *Cache) keepSieve(file *model.File, sieve parquetfile.Sieve) {
 	}
 }
 
-// noteTags makes the sieve of an open flush, once reads have left enough to make it from. The catalog rules out striped files.
+// noteTags makes the sieve of an open flush, once reads have left enough to make it from. The catalog rules out
+// striped files, and the others of a rollup have most series.
 func (a *Access) noteTags(file *model.File, open *parquetfile.Reader) {
-	if !file.Striping.All() || a.cache.sieves.of(file.ID) != nil {
+	if !file.Striping.All() || file.Shard == model.RollupShard || a.cache.sieves.of(file.ID) != nil {
 		return
 	}
 	if sieve := open.Sieve(); sieve != nil {

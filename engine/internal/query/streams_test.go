@@ -1,0 +1,49 @@
+package query
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/budget"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func TestExportsOnASmallNodeWaitForEachOtherAndLeaveRoomForQueries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const bytes, extra = 33 << 20, 3
+		n := newFakeNode()
+		n.Budget = budget.New(budget.Config{Role: model.Reader, Heap: 360 << 20})
+		n.MustLoad(t, "m f=1 1")
+		n.Queries = New(n, n)
+		var all sync.WaitGroup
+		var served, refused atomic.Int64
+		for range mostStreams + extra {
+			all.Go(func() {
+				snapshot, err := n.Queries.Snapshot(t.Context(), model.Freshness{})
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				defer snapshot.Close()
+				reserved, end, err := snapshot.BeginStream(t.Context(), bytes)
+				if model.ReasonOf(err) == model.Overloaded {
+					refused.Add(1)
+				} else if err == nil && reserved == bytes {
+					time.Sleep(time.Hour)
+					served.Add(1)
+					end()
+				}
+			})
+		}
+		synctest.Wait()
+		if row := n.Total(t, "m", "f"); row.Count != 1 {
+			t.Errorf("a query beside them got %v", row)
+		}
+		if all.Wait(); served.Load() != mostStreams || refused.Load() != extra {
+			t.Errorf("%d were served and %d refused", served.Load(), refused.Load())
+		}
+	})
+}
