@@ -244,3 +244,18 @@ A reader is cut off, and its machine is stopped and resumed with both clocks whe
 `CLOCK_BOOTTIME` would help where Linux itself suspends the machine and the wall clock is set back meanwhile. That was not built, and it misses a virtual machine that is paused. Linearizable reads use no clock.
 
 That holds only for the node. Its caller has another clock, so each answer now carries [the cluster's time](fresh-at.md).
+
+## A CSV file that is cut
+
+If a node or a link is lost while `curl` saves an export, the file ends at any byte. `curl` fails, but leaves the file, and DuckDB or pandas may read it with no error.
+No way of writing CSV prevents that. The bytes up to the end of any row are just the whole answer of a shorter table, and a sender cannot choose which byte arrives last.
+
+| Option | Why it is no fix |
+|---|---|
+| A last line, or a count in the header | No reader of CSV checks either, and both would show as data. |
+| To end each piece within quotes | It is built, and covers a node that fails between two pieces. A piece can still arrive in part. |
+| Quotes around every cell | A cut then leaves an open quote more often, but not at the end of a cell or a row. |
+| To make the whole answer before sending it | The cut then falls in the transfer. |
+| A checksum of the transfer, as gzip and HTTP's last chunk are | They are there, and make `curl` fail. It has written the bytes by then. |
+
+Only the receiver can withhold the file's name, as `keelson query --out` and `curl --remove-on-error` do. Parquet has its footer.

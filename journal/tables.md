@@ -49,7 +49,34 @@ These are of a new reader with two cores and 4 GiB, on a very crowded machine. I
 An idle reader takes 76 MiB, and the export's live heap was 80. The rest is the garbage that the node allows itself.
 
 **Parquet misses its target,** and is bound by one core. Of 1.9 s, making the library's values took 0.5, its pages 0.5 with Snappy, and the reading 0.4. The library takes the cells of an optional column only as such values, one at a time.
-A quicker Snappy and a row with no cursor brought it down from 2.5 s. A second core for the columns could save at most half, and was not built.
+A quicker Snappy and a row with no cursor brought it down from 2.5 s.
+
+The export was later given the encoder of the stored files in place of the library's writer, and a series whose rows all have every field now reaches it as vectors. The two were not measured apart.
+On a machine with a load of 100, the day went from 1.7 to 1.8 s of processor time to 0.9 to 1.05, and took 0.8 to 0.9 s. **That still misses 0.5 s.** Decoding is 0.27 s of it, Snappy 0.23 and the gathering 0.17, half of which is lists that grow.
+A part is read and then encoded, so the second core is mostly idle. To overlap the two might give 0.55 s, at the price of two parts in memory, and was not built.
+
+**The week with a condition** peaks at 315 MiB on a reader of 4 GiB if its values are random. Of that, 64 MiB is the files' chunks, which the cache keeps on purpose, and 70 the downloads that they were copied from.
+A reader that is limited to 256 MiB gives the same size of answer with a peak of 194, in 1.85 s of processor time where the large one takes 1.46. So the query needs less than the target, and a large reader takes more. Nothing was changed.
+
+## Shares of series
+
+One step of 250,000 series passed the planner's 200,000 rows, and no part of time could help. A table's rows name their series, so it now takes a share of the groups at a time, by a hash. That is exact for every function.
+So it also serves `last`, rates and `LIMIT`, which cannot be divided in time. A share that is too large is divided in four, up to 1,024. Halves would read less, but one huge group would then fail only after ten large reads, and not five.
+
+| 250,000 series at three instants, as CSV: seconds of processor time | A reader of 4 GiB | Of 512 MiB |
+|---|---|---|
+| A mean by second and series | 8.1 | 7.4 |
+| The last value of each | 3.0 | |
+| All raw rows | 2.9 | **64** |
+
+The last figure was not traced. The likely cause is that a part narrows by fourths from seconds to one instant, and widens again behind it, and that each of those reads decodes every row.
+Shares by stripe would let each read only its own files, and were not built.
+
+## Many exports at once
+
+Six of twelve exports failed on a reader of 512 MiB. A part that lacks memory is tried again smaller, but the 16 MiB of held answer and a Parquet row group were taken midway, with no way to wait.
+A table that goes into parts now waits for a turn, and reserves those first. Twelve exports of the turbine's day then all ended whole within 10.6 s, with a peak of 334 MiB.
+A turn for every CSV would have put small queries behind long ones. JSON takes none, since a panel cannot wait.
 
 ## Other statements, beside the peers
 

@@ -25,6 +25,8 @@ type body struct {
 	held model.Reservation
 	// copies is how often its bytes count against that.
 	copies, charged int
+	// credit is memory that has been reserved for it, and is not yet used.
+	credit int
 	// pieces are full, and have so many bytes. text is the one in hand.
 	pieces [][]byte
 	bytes  int
@@ -40,15 +42,15 @@ type body struct {
 
 func (b *body) write(text string) { b.text = append(b.text, text...) }
 
-// Write implements io.Writer for a stream.
-func (b *body) Write(p []byte) (int, error) {
+// writeAll is write for a stream.
+func (b *body) writeAll(p []byte) error {
 	for piece := range slices.Chunk(p, pieceBytes) {
 		b.text = append(b.text, piece...)
 		if err := b.stream(); err != nil {
-			return 0, err
+			return err
 		}
 	}
-	return len(p), nil
+	return nil
 }
 
 func (b *body) size() int { return b.sent + b.bytes + len(b.text) }
@@ -80,12 +82,15 @@ func (b *body) hold() error {
 	if need <= b.charged {
 		return nil
 	}
-	return b.take(need - b.charged)
+	more := need - b.charged
+	b.charged = need
+	return b.pay(more)
 }
 
-func (b *body) take(bytes int) error {
-	b.charged += bytes
-	if !b.held.Grow(int64(bytes)) {
+// pay counts memory until the request ends.
+func (b *body) pay(bytes int) error {
+	covered := min(bytes, b.credit)
+	if b.credit -= covered; bytes > covered && !b.held.Grow(int64(bytes-covered)) {
 		return errNoMemory
 	}
 	return nil

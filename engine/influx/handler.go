@@ -68,6 +68,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	out := newResponse(req.format, w, held)
+	defer out.close()
 	err = h.answer(r, req, out)
 	gone := model.ReasonOf(err) == query.ObjectGone || errors.Is(err, model.ErrNoObject)
 	if gone && !out.body.begun { // A newer listing may name the file's successor.

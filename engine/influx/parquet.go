@@ -1,22 +1,19 @@
 package influx
 
 import (
-	"cmp"
-	"math"
+	"slices"
 	"time"
+	"unicode/utf8"
 
-	"github.com/klauspost/compress/s2"
-	"github.com/parquet-go/parquet-go"
-	"github.com/parquet-go/parquet-go/compress/snappy"
-
+	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 )
 
 const (
-	// Rows go to the library in batches of about batchBytes, and it holds those of a row group until that has rowGroupBytes.
-	batchBytes, rowGroupBytes = 128 << 10, 16 << 20
-	// cellBytes is what a number counts for in those.
-	cellBytes = 8
+	// A row group ends once its values have so many bytes. They take up to rowGroupCopies of that as they grow and are encoded.
+	rowGroupBytes, rowGroupCopies = 8 << 20, 2
+	// batchCells are added before its size is looked at.
+	batchCells = 16 << 10
 )
 
 // parquetEncoder streams a table as a Parquet file of plain types.
@@ -25,73 +22,20 @@ type parquetEncoder struct {
 	*table
 	epoch time.Duration
 
-	file *parquet.GenericWriter[any]
-	// batch has the values of each column, and texts the contents of their strings.
-	batch [][]parquet.Value
-	texts []byte
-	// These are the bytes of the batch and of the row group, and the most that a row group has had.
-	batched, grouped, mostGrouped int
+	file *parquetfile.Table
+	// paid is the most bytes that a row group has been charged for.
+	paid int
+	// times is scratch.
+	times []int64
 }
 
 func newParquet(b *body, f format) *parquetEncoder { return &parquetEncoder{body: b, epoch: f.epoch} }
 
-// orderedGroup keeps its fields in the statement's order, where the library would sort them by name.
-type orderedGroup struct {
-	parquet.Group
-	fields []parquet.Field
-}
-
-func (g *orderedGroup) Fields() []parquet.Field { return g.fields }
-
-func (g *orderedGroup) add(name string, node parquet.Node) {
-	g.Group[name] = node
-	g.fields = append(g.fields, parquet.Group{name: node}.Fields()...)
-}
-
-// quickSnappy takes half the time of the library's own, for a few more bytes.
-type quickSnappy struct{ snappy.Codec }
-
-func (*quickSnappy) Encode(to, from []byte) ([]byte, error) {
-	return s2.EncodeSnappy(to[:cap(to)], from), nil
-}
-
-var parquetTypes = map[points.Kind]parquet.Node{
-	points.Float:    parquet.Leaf(parquet.DoubleType),
-	points.Integer:  parquet.Int(64),
-	points.Unsigned: parquet.Uint(64),
-	points.Boolean:  parquet.Leaf(parquet.BooleanType),
-	points.Text:     parquet.Encoded(parquet.String(), &parquet.RLEDictionary),
-}
-
 func (e *parquetEncoder) describe(l layout) error {
+	const columnBytes = 2 << 10
 	e.table = newTable(l)
-	root := &orderedGroup{Group: parquet.Group{}}
-	if l.timeColumn != "" {
-		instant := parquet.Timestamp(parquet.Nanosecond)
-		if e.epoch > 0 {
-			instant = parquet.Int(64)
-		}
-		root.add(l.timeColumn, parquet.Encoded(instant, &parquet.DeltaBinaryPacked))
-	}
-	for i, name := range e.names {
-		root.add(name, parquet.Optional(parquetTypes[e.cellKinds[i]]))
-	}
-	const columnBytes, allPagesBytes = 8 << 10, 2 << 20
-	pageBytes := min(max(allPagesBytes/len(root.fields), 1<<10), pieceBytes)
-	if err := e.reserve(len(root.fields) * (columnBytes + 2*pageBytes)); err != nil {
-		return err
-	}
-	e.batch = make([][]parquet.Value, len(root.fields))
-	e.file = parquet.NewGenericWriter[any](e.body, parquet.NewSchema("rows", root), parquet.Compression(&quickSnappy{}),
-		parquet.PageBufferSize(pageBytes), parquet.ColumnPageBuffers(parquet.NewChunkBufferPool(pageBytes)), parquet.DataPageVersion(1))
-	return nil
-}
-
-func (e *parquetEncoder) reserve(bytes int) error {
-	if !e.held.Grow(int64(bytes)) {
-		return errNoMemory
-	}
-	return nil
+	e.file = parquetfile.NewTable(parquetfile.TimeColumn{Name: l.timeColumn, IsInteger: e.epoch > 0}, e.names, e.cellKinds)
+	return e.pay(len(e.names) * columnBytes)
 }
 
 func (e *parquetEncoder) addRow(at int64, values []points.Point) error {
@@ -99,76 +43,73 @@ func (e *parquetEncoder) addRow(at int64, values []points.Point) error {
 	if err != nil {
 		return err
 	}
-	first := len(e.batch) - len(e.names)
-	if e.epoch > 0 {
-		at /= int64(e.epoch)
+	for i := range e.head {
+		e.repeat(i, &e.head[i], 1)
 	}
-	if first > 0 {
-		e.batch[0] = append(e.batch[0], parquet.Int64Value(at).Level(0, 0, 0))
+	for i := range cells {
+		e.repeat(len(e.head)+i, &cells[i], 1)
 	}
-	if err := cmp.Or(e.addCells(first, e.head), e.addCells(first+len(e.head), cells)); err != nil {
-		return err
-	}
-	if e.batched += cellBytes * len(e.batch); e.batched+len(e.texts) < batchBytes {
-		return nil
-	}
-	return e.writeBatch()
+	return e.endRows(at)
 }
 
-// addCells takes those of the columns from one on.
-func (e *parquetEncoder) addCells(first int, cells []points.Point) error {
-	batch := e.batch[first:]
-	for i := range cells {
-		switch p := &cells[i]; p.Kind {
-		case 0:
-			batch[i] = append(batch[i], parquet.NullValue().Level(0, 0, first+i))
-		case points.Float:
-			batch[i] = append(batch[i], parquet.DoubleValue(math.Float64frombits(p.Bits)).Level(0, 1, first+i))
-		case points.Boolean:
-			batch[i] = append(batch[i], parquet.BooleanValue(p.Bits != 0).Level(0, 1, first+i))
-		case points.Text:
-			if len(e.texts) > batchBytes { // One row can repeat a long string in thousands of columns.
-				if err := e.account(len(p.Text)); err != nil {
-					return err
-				}
+func (e *parquetEncoder) repeat(column int, value *points.Point, rows int) {
+	if value.Kind == points.Text && !utf8.ValidString(value.Text) {
+		value = &points.Point{Kind: points.Text, Text: validUTF8(value.Text)}
+	}
+	e.file.Repeat(column, value, rows)
+}
+
+// takes implements blockSink.
+func (e *parquetEncoder) takes(b block) bool {
+	isInvalid := func(text string) bool { return !utf8.ValidString(text) }
+	for i, c := range b.columns {
+		switch {
+		case c.list == nil:
+			if c.value.Kind != 0 && c.value.Kind != e.kinds[i] {
+				return false
 			}
-			start := len(e.texts)
-			e.texts = append(e.texts, validUTF8(p.Text)...)
-			batch[i] = append(batch[i], parquet.ByteArrayValue(e.texts[start:]).Level(0, 1, first+i))
-		default:
-			batch[i] = append(batch[i], parquet.Int64Value(int64(p.Bits)).Level(0, 1, first+i))
+		case c.list.Kind != e.kinds[i], c.list.Kind == points.Text && len(c.list.Texts) == 0, slices.ContainsFunc(c.list.Texts, isInvalid):
+			return false
 		}
 	}
-	return nil
+	return true
 }
 
-// account charges for the row group with the batch and so many bytes more. The library holds a value beside its encoding.
-func (e *parquetEncoder) account(more int) error {
-	grown := e.grouped + e.batched + len(e.texts) + more - e.mostGrouped
-	if grown <= 0 {
-		return nil
+// addRows implements blockSink.
+func (e *parquetEncoder) addRows(b block, from, to int) error {
+	for i := range e.head {
+		e.repeat(i, &e.head[i], to-from)
 	}
-	e.mostGrouped += grown
-	return e.reserve(2 * grown)
+	for i, c := range b.columns {
+		switch column := len(e.head) + i; {
+		case c.list == nil:
+			e.repeat(column, &c.value, to-from)
+		case c.list.Kind == points.Text:
+			e.file.Add(column, c.list.Bits[from:to], c.list.Texts[from:to])
+		default:
+			e.file.Add(column, c.list.Bits[from:to], nil)
+		}
+	}
+	return e.endRows(b.times[from:to]...)
 }
 
-func (e *parquetEncoder) writeBatch() error {
-	if err := e.account(0); err != nil {
-		return err
+func (e *parquetEncoder) endRows(times ...int64) error {
+	const paidAtOnce = 64 << 10
+	e.times = append(e.times[:0], times...)
+	for i := 0; i < len(times) && e.epoch > 1; i++ {
+		e.times[i] /= int64(e.epoch)
 	}
-	for i, column := range e.file.ColumnWriters() {
-		if _, err := column.WriteRowValues(e.batch[i]); err != nil {
+	e.file.EndRows(e.times...)
+	if unpaid := e.file.Bytes() - e.paid; unpaid > 0 {
+		e.paid += unpaid + paidAtOnce
+		if err := e.pay(rowGroupCopies * (unpaid + paidAtOnce)); err != nil {
 			return err
 		}
-		e.batch[i] = e.batch[i][:0]
 	}
-	e.grouped += e.batched + len(e.texts)
-	e.batched, e.texts = 0, e.texts[:0]
-	if e.grouped < rowGroupBytes {
+	if e.file.Bytes() < rowGroupBytes {
 		return nil
 	}
-	e.grouped = 0
-	return e.file.Flush()
+	return e.file.Flush(e.writeAll)
 }
 
 func (*parquetEncoder) beginStatement(int) {}
@@ -177,10 +118,7 @@ func (e *parquetEncoder) endStatement(failure error, _ []string) error {
 	if failure != nil || e.file == nil {
 		return failure
 	}
-	if err := e.writeBatch(); err != nil {
-		return err
-	}
-	return e.file.Close()
+	return e.file.Finish(e.writeAll)
 }
 
 func (*parquetEncoder) finish() error { return nil }

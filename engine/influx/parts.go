@@ -6,6 +6,7 @@ import (
 
 	"github.com/influxdata/influxql"
 
+	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/engine/internal/query"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -33,8 +34,20 @@ func (p *plan) fillsFromNeighbours() bool {
 
 // answerInParts gives the rows of a plan that has proved too large to read at once.
 func (s *selection) answerInParts(ctx context.Context, whole *plan, l layout) error {
+	if err := s.beginStream(ctx); err != nil {
+		return err
+	}
+	if err := s.checkUnexpired(ctx, whole); err != nil {
+		return err
+	}
 	if err := s.findCut(ctx, whole); err != nil {
 		return err
+	}
+	if !whole.isDivisible(s.ascending) {
+		return s.giveUniformly(whole, l, whole.names, func(out rowSink) error {
+			_, err := s.eachShare(ctx, whole, part{span: model.AllTime()}, func(p *plan) error { return s.giveRows(p, out) })
+			return query.WithoutFinal(err)
+		})
 	}
 	parts := query.Parts{Span: whole.own.span, Descending: !s.ascending}
 	parts.Extent = func(span model.Span) (model.Span, error) { return s.extentOfReads(ctx, whole, span) }
@@ -46,13 +59,10 @@ func (s *selection) answerInParts(ctx context.Context, whole *plan, l layout) er
 	}
 	pass := func(out rowSink) error {
 		return parts.Divide(func(span model.Span, divisible bool) (load float64, err error) {
-			defer s.scratch()()
-			p, err := s.readPart(ctx, whole, span, divisible)
-			if err != nil {
-				return 0, err
-			}
-			s.presence.addSilent(p)
-			return s.load, query.Final(s.giveRows(p, out))
+			return s.eachShare(ctx, whole, part{span: span, divisible: divisible}, func(p *plan) error {
+				s.presence.addSilent(p)
+				return s.giveRows(p, out)
+			})
 		})
 	}
 	if s.needsRegrouping(whole) {
@@ -61,14 +71,38 @@ func (s *selection) answerInParts(ctx context.Context, whole *plan, l layout) er
 	return s.giveUniformly(whole, l, whole.names, pass)
 }
 
-// readPart plans and reads one stretch of a plan's time.
-func (s *selection) readPart(ctx context.Context, whole *plan, span model.Span, divisible bool) (*plan, error) {
-	s.divisible, s.load, s.demand = divisible, 0, demand{steps: map[*plan]steps{}}
-	p, err := s.planOf(whole.level, scope{span: span})
-	if err != nil {
-		return nil, err
+// beginStream has a table wait for its turn among the node's exports, and for the memory of its encoding. JSON is a panel's, which cannot wait.
+func (s *selection) beginStream(ctx context.Context) error {
+	if !s.out.takesTurns() || s.out.endStream != nil {
+		return nil
 	}
-	return p, s.readAll(ctx, p, showsTimes)
+	bytes := int64(heldBytes + 4*pieceBytes)
+	if s.out.media == api.Parquet {
+		bytes += rowGroupCopies * rowGroupBytes
+	}
+	s.meter.rest()
+	reserved, end, err := s.snapshot.BeginStream(ctx, bytes)
+	if err != nil {
+		return err
+	}
+	s.out.body.credit, s.out.endStream = int(reserved), end
+	return s.meter.resume()
+}
+
+// checkUnexpired refuses a plan that needs expired points while its range can still be moved. The read of the whole plan may have
+// given up before it came to their table.
+func (s *selection) checkUnexpired(ctx context.Context, whole *plan) error {
+	s.meter.rest()
+	for _, r := range whole.reads {
+		selector, err := s.selectorOf(ctx, r)
+		if err == nil && !r.inputs[0].aggregated && len(selector.Fields) > 0 && r.span.Min <= r.span.Max {
+			err = s.snapshot.CheckUnexpired(ctx, selector)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return s.meter.resume()
 }
 
 // findCut reads the steps that a plan's range cuts, since only those can cut an expired window. The warning of that must
@@ -77,20 +111,25 @@ func (s *selection) findCut(ctx context.Context, whole *plan) error {
 	if s.cut != nil || !slices.ContainsFunc(whole.reads, func(r *read) bool { return r.inputs[0].aggregated }) {
 		return nil
 	}
-	span := whole.own.span
-	for _, end := range []int64{span.Min, span.Max} {
-		step := whole.step.Of(end)
-		if overlap(step, span) == step {
-			continue
-		}
-		release := s.scratch()
-		_, err := s.readPart(ctx, whole, overlap(step, span), false)
-		release()
-		if err != nil {
-			return err
+	for _, span := range whole.cutSpans(s.ascending) {
+		if _, err := s.eachShare(ctx, whole, part{span: span}, func(*plan) error { return nil }); err != nil {
+			return query.WithoutFinal(err)
 		}
 	}
 	return nil
+}
+
+// cutSpans returns what must be read of a plan to meet the windows that its range cuts.
+func (p *plan) cutSpans(ascending bool) (spans []model.Span) {
+	if !p.isDivisible(ascending) {
+		return []model.Span{model.AllTime()}
+	}
+	for _, end := range []int64{p.own.span.Min, p.own.span.Max} {
+		if step := p.step.Of(end); overlap(step, p.own.span) != step {
+			spans = append(spans, overlap(step, p.own.span))
+		}
+	}
+	return spans
 }
 
 // extentOfReads returns the part of a span outside which a plan finds no point.

@@ -21,6 +21,7 @@ type scope struct {
 	// series is a page of the groups by pagedTags.
 	series    page
 	pagedTags []string
+	share     share
 }
 
 // plan is a level within a scope.

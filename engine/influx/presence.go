@@ -16,7 +16,7 @@ import (
 type presence struct {
 	held     model.Reservation
 	hasStart bool
-	grouping query.Aggregation
+	grouping *query.Aggregation
 	series   map[seriesKey]*presentSeries
 	ended    bool
 }
@@ -36,7 +36,7 @@ type presentSeries struct {
 func newPresence(whole *plan, held model.Reservation) *presence {
 	return &presence{
 		held: held, hasStart: whole.own.span.Min > math.MinInt64,
-		grouping: query.Aggregation{GroupBy: slices.DeleteFunc(slices.Clone(whole.tags), func(name string) bool { return !points.MayNameTag(name) })},
+		grouping: groupingOf(whole),
 		series:   map[seriesKey]*presentSeries{},
 	}
 }
@@ -100,7 +100,7 @@ func (p *presence) addSilent(part *plan) {
 		}
 	}
 	for key, series := range p.series {
-		if !found[series] {
+		if !found[series] && part.own.share.holds(key.tags) {
 			part.reads[series.read].addMember(key.tags)
 		}
 	}

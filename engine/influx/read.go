@@ -213,6 +213,7 @@ func (s *selection) selectorOf(ctx context.Context, r *read) (query.Selector, er
 			selector.Tags[name] = slices.Compact(slices.Sorted(slices.Values(values)))
 		}
 	}
+	r.share.narrow(&selector)
 	if r.series == (page{}) {
 		return selector, nil
 	}

@@ -58,6 +58,8 @@ type response struct {
 	warnings, warned []string
 	// read returns the label, if any statement reads.
 	read func() (model.Read, error)
+	// endStream is set once it has a turn among the node's exports.
+	endStream func()
 }
 
 func newResponse(f format, w http.ResponseWriter, held model.Reservation) *response {
@@ -65,6 +67,13 @@ func newResponse(f format, w http.ResponseWriter, held model.Reservation) *respo
 	r.body = body{to: w, held: held, copies: 1, label: r.label}
 	r.restart()
 	return r
+}
+
+// close gives up the answer's turn, if it has one.
+func (r *response) close() {
+	if r.endStream != nil {
+		r.endStream()
+	}
 }
 
 // restart takes back all results, none of which has been sent.

@@ -35,6 +35,8 @@ type selection struct {
 	described bool
 	// seed lets sample pick the same points in each pass.
 	seed uint64
+	// blocks is set if the rows of the outermost level may go straight to the encoder.
+	blocks blockSink
 }
 
 // selectRows runs a SELECT in four phases, all on the request's goroutine:
@@ -79,11 +81,11 @@ func (s *selection) answer(ctx context.Context, p *plan, l layout) error {
 	s.divisible = divisible && !s.needsRegrouping(p)
 	release := sync.OnceFunc(s.scratch())
 	defer release()
-	err := s.readAll(ctx, p, showsTimes)
+	err := s.readToGive(ctx, p)
 	// Parts take longer, so they are the last resort of an answer whose rows must all be held anyway.
 	outgrewMemory := divisible && len(p.calls) > 0 && model.ReasonOf(err) == model.Overloaded &&
 		slices.ContainsFunc(p.reads, func(r *read) bool { return !r.inputs[0].aggregated })
-	if (s.divisible || outgrewMemory) && query.IsTooLarge(err) {
+	if (s.divisible || outgrewMemory || s.hasShares(p)) && query.IsTooLarge(err) {
 		for _, r := range p.reads {
 			r.members = nil
 		}

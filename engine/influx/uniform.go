@@ -211,7 +211,9 @@ func (s *selection) giveUniformly(p *plan, l layout, schema names.Schema, pass f
 	if s.cut != nil {
 		s.out.warn("rows at an end of the range are left out, because " + s.cut.Error())
 	}
-	s.described = true
+	if s.described = true; !counts {
+		s.blocks, _ = s.out.encoder.(blockSink)
+	}
 	if err := s.out.describe(l); err != nil {
 		return err
 	}

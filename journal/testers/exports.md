@@ -9,10 +9,10 @@ I am a model, and wrote none of this code. I tested it for about 25 minutes, on 
 | With the fields `kW` and `kw`, DuckDB gave the values of `kW` for both, from CSV and from Parquet. It ignores the case of a name, and renames the second column in silence. A numbered tag could also take the name of another, such as `x_1`. | Mended. Such names are all numbered, so a query for either fails. To number only the second would have left the wrong answer. |
 | An export in parts left out a step with no warning. Its first table was too large to read at once, so only the last part found that the range cut an expired window of the second. | Mended. The steps at the ends are read before the first part. With one table, I got the warning in every try. |
 | `time(1mo, 40d)` began its steps at 13:30:53.999999999, since the parser took a mean month off the offset. | Mended. Such an offset is refused. |
-| The manual said that a table has no limit, but 250,000 series in one step are refused. So are as many at one instant, on a reader of 512 MiB. | The manual now says that an instant or a step is never divided. |
+| The manual said that a table has no limit, but 250,000 series in one step are refused. So are as many at one instant, on a reader of 512 MiB. | Mended later, by [shares of the series](../tables.md#shares-of-series). |
 | The manual said that a table which fails never looks whole. I killed a reader while `curl` saved its CSV. `curl` failed, but DuckDB read the 517 rows that had come, with no error. | Not mended, since CSV has no end mark and a lost connection can cut it at any byte. The manual now says so. `keelson query --out` and Parquet are safe. |
 
-Of twelve exports at once on a reader of 512 MiB, six failed for lack of memory, with an error that said so. Exports do not wait for each other.
+Of twelve exports at once on a reader of 512 MiB, six failed for lack of memory, with an error that said so. Exports did not wait for each other. [They now do](../tables.md#many-exports-at-once).
 
 ## What held
 

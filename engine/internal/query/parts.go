@@ -33,7 +33,7 @@ const aimedLoad, mostChange = 0.6, 4
 // because it IsTooLarge, it must have had no effect, since it is repeated in smaller parts as long as it is divisible.
 func (p Parts) Each(read func(part model.Span, divisible bool) (load float64, _ error)) error {
 	if _, err := read(p.Span, true); !IsTooLarge(err) {
-		return withoutFinal(err)
+		return WithoutFinal(err)
 	}
 	return p.Divide(read)
 }
@@ -65,7 +65,7 @@ func (p Parts) Divide(read func(part model.Span, divisible bool) (load float64, 
 			extent, err = p.Extent(rest)
 		}
 	}
-	return withoutFinal(err)
+	return WithoutFinal(err)
 }
 
 // final hides an error from IsTooLarge.
@@ -76,10 +76,11 @@ func Final(err error) error {
 	if err == nil {
 		return nil
 	}
-	return final{err}
+	return final{WithoutFinal(err)}
 }
 
-func withoutFinal(err error) error {
+// WithoutFinal undoes Final.
+func WithoutFinal(err error) error {
 	if marked, ok := errors.AsType[final](err); ok {
 		return marked.error
 	}
