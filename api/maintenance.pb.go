@@ -371,7 +371,11 @@ type SetRollupRequest struct {
 	// table holds, and one that exists keeps its start.
 	From *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=from,proto3" json:"from,omitempty"`
 	// What to make, for an embedded database's executor, such as SQL. Without it, a rollup that exists keeps its own.
-	Spec          string `protobuf:"bytes,700,opt,name=spec,proto3" json:"spec,omitempty"`
+	Spec string `protobuf:"bytes,700,opt,name=spec,proto3" json:"spec,omitempty"`
+	// What to keep from now on, besides what the rollup keeps already. Its windows are made again, as far as their points are left.
+	Details *Details `protobuf:"bytes,8,opt,name=details,proto3" json:"details,omitempty"`
+	// What to keep no longer.
+	Forget        *Details `protobuf:"bytes,9,opt,name=forget,proto3" json:"forget,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -462,6 +466,84 @@ func (x *SetRollupRequest) GetSpec() string {
 	return ""
 }
 
+func (x *SetRollupRequest) GetDetails() *Details {
+	if x != nil {
+		return x.Details
+	}
+	return nil
+}
+
+func (x *SetRollupRequest) GetForget() *Details {
+	if x != nil {
+		return x.Forget
+	}
+	return nil
+}
+
+// Details names the fields of which a rollup of raw points keeps more than it does of every field. The rollups above it keep the same.
+type Details struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For InfluxQL's integral.
+	Integral []string `protobuf:"bytes,1,rep,name=integral,proto3" json:"integral,omitempty"`
+	// For duration_in: the time in each of up to 32 values.
+	States []string `protobuf:"bytes,2,rep,name=states,proto3" json:"states,omitempty"`
+	// For percentile, within 1%.
+	Percentiles   []string `protobuf:"bytes,3,rep,name=percentiles,proto3" json:"percentiles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Details) Reset() {
+	*x = Details{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Details) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Details) ProtoMessage() {}
+
+func (x *Details) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Details.ProtoReflect.Descriptor instead.
+func (*Details) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Details) GetIntegral() []string {
+	if x != nil {
+		return x.Integral
+	}
+	return nil
+}
+
+func (x *Details) GetStates() []string {
+	if x != nil {
+		return x.States
+	}
+	return nil
+}
+
+func (x *Details) GetPercentiles() []string {
+	if x != nil {
+		return x.Percentiles
+	}
+	return nil
+}
+
 type SetRollupResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -471,7 +553,7 @@ type SetRollupResponse struct {
 
 func (x *SetRollupResponse) Reset() {
 	*x = SetRollupResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[5]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +565,7 @@ func (x *SetRollupResponse) String() string {
 func (*SetRollupResponse) ProtoMessage() {}
 
 func (x *SetRollupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[5]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +578,7 @@ func (x *SetRollupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRollupResponse.ProtoReflect.Descriptor instead.
 func (*SetRollupResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{5}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SetRollupResponse) GetIndex() uint64 {
@@ -516,7 +598,7 @@ type GetReadableRequest struct {
 
 func (x *GetReadableRequest) Reset() {
 	*x = GetReadableRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[6]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +610,7 @@ func (x *GetReadableRequest) String() string {
 func (*GetReadableRequest) ProtoMessage() {}
 
 func (x *GetReadableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[6]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +623,7 @@ func (x *GetReadableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReadableRequest.ProtoReflect.Descriptor instead.
 func (*GetReadableRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{6}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetReadableRequest) GetTable() string {
@@ -570,7 +652,7 @@ type GetReadableResponse struct {
 
 func (x *GetReadableResponse) Reset() {
 	*x = GetReadableResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[7]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +664,7 @@ func (x *GetReadableResponse) String() string {
 func (*GetReadableResponse) ProtoMessage() {}
 
 func (x *GetReadableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[7]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +677,7 @@ func (x *GetReadableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReadableResponse.ProtoReflect.Descriptor instead.
 func (*GetReadableResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{7}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetReadableResponse) GetReadable() bool {
@@ -623,7 +705,7 @@ type SetStripeRequest struct {
 
 func (x *SetStripeRequest) Reset() {
 	*x = SetStripeRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[8]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +717,7 @@ func (x *SetStripeRequest) String() string {
 func (*SetStripeRequest) ProtoMessage() {}
 
 func (x *SetStripeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[8]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +730,7 @@ func (x *SetStripeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStripeRequest.ProtoReflect.Descriptor instead.
 func (*SetStripeRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{8}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SetStripeRequest) GetId() string {
@@ -684,7 +766,7 @@ type TrustCompactorsRequest struct {
 
 func (x *TrustCompactorsRequest) Reset() {
 	*x = TrustCompactorsRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[9]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +778,7 @@ func (x *TrustCompactorsRequest) String() string {
 func (*TrustCompactorsRequest) ProtoMessage() {}
 
 func (x *TrustCompactorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[9]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +791,7 @@ func (x *TrustCompactorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustCompactorsRequest.ProtoReflect.Descriptor instead.
 func (*TrustCompactorsRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{9}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TrustCompactorsRequest) GetId() string {
@@ -757,7 +839,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[10]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +851,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[10]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +864,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{10}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DeleteRequest) GetId() string {
@@ -872,7 +954,7 @@ type DeleteResponse struct {
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[11]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +966,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[11]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +979,7 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{11}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DeleteResponse) GetIndex() uint64 {
@@ -947,7 +1029,7 @@ type ListDeletesRequest struct {
 
 func (x *ListDeletesRequest) Reset() {
 	*x = ListDeletesRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[12]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1041,7 @@ func (x *ListDeletesRequest) String() string {
 func (*ListDeletesRequest) ProtoMessage() {}
 
 func (x *ListDeletesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[12]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1054,7 @@ func (x *ListDeletesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletesRequest.ProtoReflect.Descriptor instead.
 func (*ListDeletesRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{12}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListDeletesRequest) GetTable() string {
@@ -1000,7 +1082,7 @@ type ListDeletesResponse struct {
 
 func (x *ListDeletesResponse) Reset() {
 	*x = ListDeletesResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[13]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1094,7 @@ func (x *ListDeletesResponse) String() string {
 func (*ListDeletesResponse) ProtoMessage() {}
 
 func (x *ListDeletesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[13]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1107,7 @@ func (x *ListDeletesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletesResponse.ProtoReflect.Descriptor instead.
 func (*ListDeletesResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{13}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListDeletesResponse) GetDeletes() []*Deletion {
@@ -1071,7 +1153,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[14]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1165,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[14]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1178,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{14}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Deletion) GetIndex() uint64 {
@@ -1185,7 +1267,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[15]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1279,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[15]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1292,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{15}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Removal) GetTable() string {
@@ -1265,7 +1347,7 @@ type ReopenRequest struct {
 
 func (x *ReopenRequest) Reset() {
 	*x = ReopenRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[16]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1359,7 @@ func (x *ReopenRequest) String() string {
 func (*ReopenRequest) ProtoMessage() {}
 
 func (x *ReopenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[16]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1372,7 @@ func (x *ReopenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenRequest.ProtoReflect.Descriptor instead.
 func (*ReopenRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{16}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReopenRequest) GetId() string {
@@ -1347,7 +1429,7 @@ type ReopenResponse struct {
 
 func (x *ReopenResponse) Reset() {
 	*x = ReopenResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[17]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1441,7 @@ func (x *ReopenResponse) String() string {
 func (*ReopenResponse) ProtoMessage() {}
 
 func (x *ReopenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[17]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1454,7 @@ func (x *ReopenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenResponse.ProtoReflect.Descriptor instead.
 func (*ReopenResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{17}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReopenResponse) GetIndex() uint64 {
@@ -1408,7 +1490,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[18]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1502,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[18]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1515,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{18}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *VouchRequest) GetId() string {
@@ -1475,7 +1557,7 @@ type DeclareWindowRequest struct {
 
 func (x *DeclareWindowRequest) Reset() {
 	*x = DeclareWindowRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1569,7 @@ func (x *DeclareWindowRequest) String() string {
 func (*DeclareWindowRequest) ProtoMessage() {}
 
 func (x *DeclareWindowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1582,7 @@ func (x *DeclareWindowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareWindowRequest.ProtoReflect.Descriptor instead.
 func (*DeclareWindowRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{19}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DeclareWindowRequest) GetId() string {
@@ -1537,7 +1619,7 @@ type DropLostFileRequest struct {
 
 func (x *DropLostFileRequest) Reset() {
 	*x = DropLostFileRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1631,7 @@ func (x *DropLostFileRequest) String() string {
 func (*DropLostFileRequest) ProtoMessage() {}
 
 func (x *DropLostFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1644,7 @@ func (x *DropLostFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropLostFileRequest.ProtoReflect.Descriptor instead.
 func (*DropLostFileRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{20}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DropLostFileRequest) GetId() string {
@@ -1600,7 +1682,7 @@ type DropTableRequest struct {
 
 func (x *DropTableRequest) Reset() {
 	*x = DropTableRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1694,7 @@ func (x *DropTableRequest) String() string {
 func (*DropTableRequest) ProtoMessage() {}
 
 func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1707,7 @@ func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTableRequest.ProtoReflect.Descriptor instead.
 func (*DropTableRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{21}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DropTableRequest) GetId() string {
@@ -1667,7 +1749,7 @@ type DropTableResponse struct {
 
 func (x *DropTableResponse) Reset() {
 	*x = DropTableResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1761,7 @@ func (x *DropTableResponse) String() string {
 func (*DropTableResponse) ProtoMessage() {}
 
 func (x *DropTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1774,7 @@ func (x *DropTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTableResponse.ProtoReflect.Descriptor instead.
 func (*DropTableResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{22}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DropTableResponse) GetIndex() uint64 {
@@ -1720,7 +1802,7 @@ type EraseRequest struct {
 
 func (x *EraseRequest) Reset() {
 	*x = EraseRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1814,7 @@ func (x *EraseRequest) String() string {
 func (*EraseRequest) ProtoMessage() {}
 
 func (x *EraseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1827,7 @@ func (x *EraseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseRequest.ProtoReflect.Descriptor instead.
 func (*EraseRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{23}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EraseRequest) GetId() string {
@@ -1775,7 +1857,7 @@ type UndoRequest struct {
 
 func (x *UndoRequest) Reset() {
 	*x = UndoRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1869,7 @@ func (x *UndoRequest) String() string {
 func (*UndoRequest) ProtoMessage() {}
 
 func (x *UndoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1882,7 @@ func (x *UndoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoRequest.ProtoReflect.Descriptor instead.
 func (*UndoRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{24}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *UndoRequest) GetId() string {
@@ -1837,7 +1919,7 @@ type UndoResponse struct {
 
 func (x *UndoResponse) Reset() {
 	*x = UndoResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[25]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +1931,7 @@ func (x *UndoResponse) String() string {
 func (*UndoResponse) ProtoMessage() {}
 
 func (x *UndoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[25]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +1944,7 @@ func (x *UndoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoResponse.ProtoReflect.Descriptor instead.
 func (*UndoResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{25}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *UndoResponse) GetIndex() uint64 {
@@ -1902,7 +1984,7 @@ type UndoneTable struct {
 
 func (x *UndoneTable) Reset() {
 	*x = UndoneTable{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[26]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +1996,7 @@ func (x *UndoneTable) String() string {
 func (*UndoneTable) ProtoMessage() {}
 
 func (x *UndoneTable) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[26]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2009,7 @@ func (x *UndoneTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoneTable.ProtoReflect.Descriptor instead.
 func (*UndoneTable) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{26}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *UndoneTable) GetTable() string {
@@ -1970,7 +2052,7 @@ type FileTotal struct {
 
 func (x *FileTotal) Reset() {
 	*x = FileTotal{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[27]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2064,7 @@ func (x *FileTotal) String() string {
 func (*FileTotal) ProtoMessage() {}
 
 func (x *FileTotal) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[27]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +2077,7 @@ func (x *FileTotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileTotal.ProtoReflect.Descriptor instead.
 func (*FileTotal) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{27}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FileTotal) GetFiles() uint64 {
@@ -2052,7 +2134,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[28]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +2146,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[28]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2159,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{28}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Run) GetKind() string {
@@ -2198,7 +2280,7 @@ type ListRunsRequest struct {
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[29]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2292,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[29]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2305,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{29}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListRunsRequest) GetTable() string {
@@ -2259,7 +2341,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[30]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2353,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[30]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2366,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{30}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListRunsResponse) GetRuns() []*Run {
@@ -2326,6 +2408,8 @@ type Policy struct {
 	UncountedFiles uint64 `protobuf:"varint,10,opt,name=uncounted_files,json=uncountedFiles,proto3" json:"uncounted_files,omitempty"`
 	// Of a rollup that has one.
 	Spec string `protobuf:"bytes,700,opt,name=spec,proto3" json:"spec,omitempty"`
+	// Of a rollup of raw points that keeps some.
+	Details *Details `protobuf:"bytes,15,opt,name=details,proto3" json:"details,omitempty"`
 	// Of a rollup that begins at a given time.
 	From *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=from,proto3" json:"from,omitempty"`
 	// Of a rollup: its target counts every point before this time that was saved below it.
@@ -2344,7 +2428,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[31]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2356,7 +2440,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[31]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2369,7 +2453,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{31}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Policy) GetKind() string {
@@ -2449,6 +2533,13 @@ func (x *Policy) GetSpec() string {
 	return ""
 }
 
+func (x *Policy) GetDetails() *Details {
+	if x != nil {
+		return x.Details
+	}
+	return nil
+}
+
 func (x *Policy) GetFrom() *timestamppb.Timestamp {
 	if x != nil {
 		return x.From
@@ -2502,7 +2593,7 @@ type Stripe struct {
 
 func (x *Stripe) Reset() {
 	*x = Stripe{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[32]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2605,7 @@ func (x *Stripe) String() string {
 func (*Stripe) ProtoMessage() {}
 
 func (x *Stripe) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[32]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2527,7 +2618,7 @@ func (x *Stripe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stripe.ProtoReflect.Descriptor instead.
 func (*Stripe) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{32}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Stripe) GetTable() string {
@@ -2553,7 +2644,7 @@ type ListPoliciesRequest struct {
 
 func (x *ListPoliciesRequest) Reset() {
 	*x = ListPoliciesRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[33]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2565,7 +2656,7 @@ func (x *ListPoliciesRequest) String() string {
 func (*ListPoliciesRequest) ProtoMessage() {}
 
 func (x *ListPoliciesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[33]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2578,7 +2669,7 @@ func (x *ListPoliciesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoliciesRequest.ProtoReflect.Descriptor instead.
 func (*ListPoliciesRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{33}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListPoliciesRequest) GetTable() string {
@@ -2603,7 +2694,7 @@ type ListPoliciesResponse struct {
 
 func (x *ListPoliciesResponse) Reset() {
 	*x = ListPoliciesResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[34]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2615,7 +2706,7 @@ func (x *ListPoliciesResponse) String() string {
 func (*ListPoliciesResponse) ProtoMessage() {}
 
 func (x *ListPoliciesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[34]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2628,7 +2719,7 @@ func (x *ListPoliciesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoliciesResponse.ProtoReflect.Descriptor instead.
 func (*ListPoliciesResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{34}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListPoliciesResponse) GetPolicies() []*Policy {
@@ -2683,7 +2774,7 @@ type PolicyRequest struct {
 
 func (x *PolicyRequest) Reset() {
 	*x = PolicyRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[35]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2695,7 +2786,7 @@ func (x *PolicyRequest) String() string {
 func (*PolicyRequest) ProtoMessage() {}
 
 func (x *PolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[35]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2708,7 +2799,7 @@ func (x *PolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyRequest.ProtoReflect.Descriptor instead.
 func (*PolicyRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{35}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PolicyRequest) GetId() string {
@@ -2762,7 +2853,7 @@ type OrderResponse struct {
 
 func (x *OrderResponse) Reset() {
 	*x = OrderResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[36]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2774,7 +2865,7 @@ func (x *OrderResponse) String() string {
 func (*OrderResponse) ProtoMessage() {}
 
 func (x *OrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[36]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2787,7 +2878,7 @@ func (x *OrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderResponse.ProtoReflect.Descriptor instead.
 func (*OrderResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{36}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *OrderResponse) GetIndex() uint64 {
@@ -2825,7 +2916,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[37]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2837,7 +2928,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[37]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2850,7 +2941,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{37}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Job) GetId() string {
@@ -2960,7 +3051,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[38]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2972,7 +3063,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[38]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2985,7 +3076,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{38}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListJobsRequest) GetTable() string {
@@ -3013,7 +3104,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[39]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3025,7 +3116,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[39]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3038,7 +3129,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{39}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -3101,7 +3192,7 @@ type RetryJobRequest struct {
 
 func (x *RetryJobRequest) Reset() {
 	*x = RetryJobRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[40]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3113,7 +3204,7 @@ func (x *RetryJobRequest) String() string {
 func (*RetryJobRequest) ProtoMessage() {}
 
 func (x *RetryJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[40]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3126,7 +3217,7 @@ func (x *RetryJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryJobRequest.ProtoReflect.Descriptor instead.
 func (*RetryJobRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{40}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RetryJobRequest) GetId() string {
@@ -3152,7 +3243,7 @@ type SweepRequest struct {
 
 func (x *SweepRequest) Reset() {
 	*x = SweepRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[41]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3164,7 +3255,7 @@ func (x *SweepRequest) String() string {
 func (*SweepRequest) ProtoMessage() {}
 
 func (x *SweepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[41]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3177,7 +3268,7 @@ func (x *SweepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepRequest.ProtoReflect.Descriptor instead.
 func (*SweepRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{41}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SweepRequest) GetId() string {
@@ -3198,7 +3289,7 @@ type ConfirmClockRequest struct {
 
 func (x *ConfirmClockRequest) Reset() {
 	*x = ConfirmClockRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[42]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3210,7 +3301,7 @@ func (x *ConfirmClockRequest) String() string {
 func (*ConfirmClockRequest) ProtoMessage() {}
 
 func (x *ConfirmClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[42]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3223,7 +3314,7 @@ func (x *ConfirmClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmClockRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmClockRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{42}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ConfirmClockRequest) GetId() string {
@@ -3259,7 +3350,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[43]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3271,7 +3362,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[43]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3284,7 +3375,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{43}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Order) GetIndex() uint64 {
@@ -3347,7 +3438,7 @@ type ListOrdersRequest struct {
 
 func (x *ListOrdersRequest) Reset() {
 	*x = ListOrdersRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[44]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3359,7 +3450,7 @@ func (x *ListOrdersRequest) String() string {
 func (*ListOrdersRequest) ProtoMessage() {}
 
 func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[44]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3372,7 +3463,7 @@ func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
 func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{44}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListOrdersRequest) GetTable() string {
@@ -3399,7 +3490,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[45]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3411,7 +3502,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[45]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3424,7 +3515,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{45}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListOrdersResponse) GetOrders() []*Order {
@@ -3478,7 +3569,7 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x05Match\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12\x16\n" +
-	"\x06fields\x18\x03 \x03(\tR\x06fields\"\xa2\x02\n" +
+	"\x06fields\x18\x03 \x03(\tR\x06fields\"\xfe\x02\n" +
 	"\x10SetRollupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x12\n" +
@@ -3487,8 +3578,14 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x05delay\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x05delay\x12\x1e\n" +
 	"\bif_index\x18\x06 \x01(\x04H\x00R\aifIndex\x88\x01\x01\x12.\n" +
 	"\x04from\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12\x13\n" +
-	"\x04spec\x18\xbc\x05 \x01(\tR\x04specB\v\n" +
-	"\t_if_index\")\n" +
+	"\x04spec\x18\xbc\x05 \x01(\tR\x04spec\x12-\n" +
+	"\adetails\x18\b \x01(\v2\x13.keelson.v1.DetailsR\adetails\x12+\n" +
+	"\x06forget\x18\t \x01(\v2\x13.keelson.v1.DetailsR\x06forgetB\v\n" +
+	"\t_if_index\"_\n" +
+	"\aDetails\x12\x1a\n" +
+	"\bintegral\x18\x01 \x03(\tR\bintegral\x12\x16\n" +
+	"\x06states\x18\x02 \x03(\tR\x06states\x12 \n" +
+	"\vpercentiles\x18\x03 \x03(\tR\vpercentiles\")\n" +
 	"\x11SetRollupResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"a\n" +
 	"\x12GetReadableRequest\x12\x14\n" +
@@ -3632,7 +3729,7 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x10ListRunsResponse\x12#\n" +
 	"\x04runs\x18\x01 \x03(\v2\x0f.keelson.v1.RunR\x04runs\x12\x1c\n" +
 	"\tforgotten\x18\x02 \x01(\x04R\tforgotten\x12$\n" +
-	"\x04read\x18\x03 \x01(\v2\x10.keelson.v1.ReadR\x04read\"\xf7\x04\n" +
+	"\x04read\x18\x03 \x01(\v2\x10.keelson.v1.ReadR\x04read\"\xa6\x05\n" +
 	"\x06Policy\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12-\n" +
@@ -3645,7 +3742,8 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x04late\x18\t \x01(\v2\x19.google.protobuf.DurationR\x04late\x12'\n" +
 	"\x0funcounted_files\x18\n" +
 	" \x01(\x04R\x0euncountedFiles\x12\x13\n" +
-	"\x04spec\x18\xbc\x05 \x01(\tR\x04spec\x12.\n" +
+	"\x04spec\x18\xbc\x05 \x01(\tR\x04spec\x12-\n" +
+	"\adetails\x18\x0f \x01(\v2\x13.keelson.v1.DetailsR\adetails\x12.\n" +
 	"\x04from\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12;\n" +
 	"\vwhole_until\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"wholeUntil\x12 \n" +
@@ -3770,182 +3868,186 @@ func file_keelson_v1_maintenance_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_maintenance_proto_rawDescData
 }
 
-var file_keelson_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_keelson_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_keelson_v1_maintenance_proto_goTypes = []any{
 	(*SetRetentionRequest)(nil),    // 0: keelson.v1.SetRetentionRequest
 	(*SetRetentionResponse)(nil),   // 1: keelson.v1.SetRetentionResponse
 	(*Impact)(nil),                 // 2: keelson.v1.Impact
 	(*Match)(nil),                  // 3: keelson.v1.Match
 	(*SetRollupRequest)(nil),       // 4: keelson.v1.SetRollupRequest
-	(*SetRollupResponse)(nil),      // 5: keelson.v1.SetRollupResponse
-	(*GetReadableRequest)(nil),     // 6: keelson.v1.GetReadableRequest
-	(*GetReadableResponse)(nil),    // 7: keelson.v1.GetReadableResponse
-	(*SetStripeRequest)(nil),       // 8: keelson.v1.SetStripeRequest
-	(*TrustCompactorsRequest)(nil), // 9: keelson.v1.TrustCompactorsRequest
-	(*DeleteRequest)(nil),          // 10: keelson.v1.DeleteRequest
-	(*DeleteResponse)(nil),         // 11: keelson.v1.DeleteResponse
-	(*ListDeletesRequest)(nil),     // 12: keelson.v1.ListDeletesRequest
-	(*ListDeletesResponse)(nil),    // 13: keelson.v1.ListDeletesResponse
-	(*Deletion)(nil),               // 14: keelson.v1.Deletion
-	(*Removal)(nil),                // 15: keelson.v1.Removal
-	(*ReopenRequest)(nil),          // 16: keelson.v1.ReopenRequest
-	(*ReopenResponse)(nil),         // 17: keelson.v1.ReopenResponse
-	(*VouchRequest)(nil),           // 18: keelson.v1.VouchRequest
-	(*DeclareWindowRequest)(nil),   // 19: keelson.v1.DeclareWindowRequest
-	(*DropLostFileRequest)(nil),    // 20: keelson.v1.DropLostFileRequest
-	(*DropTableRequest)(nil),       // 21: keelson.v1.DropTableRequest
-	(*DropTableResponse)(nil),      // 22: keelson.v1.DropTableResponse
-	(*EraseRequest)(nil),           // 23: keelson.v1.EraseRequest
-	(*UndoRequest)(nil),            // 24: keelson.v1.UndoRequest
-	(*UndoResponse)(nil),           // 25: keelson.v1.UndoResponse
-	(*UndoneTable)(nil),            // 26: keelson.v1.UndoneTable
-	(*FileTotal)(nil),              // 27: keelson.v1.FileTotal
-	(*Run)(nil),                    // 28: keelson.v1.Run
-	(*ListRunsRequest)(nil),        // 29: keelson.v1.ListRunsRequest
-	(*ListRunsResponse)(nil),       // 30: keelson.v1.ListRunsResponse
-	(*Policy)(nil),                 // 31: keelson.v1.Policy
-	(*Stripe)(nil),                 // 32: keelson.v1.Stripe
-	(*ListPoliciesRequest)(nil),    // 33: keelson.v1.ListPoliciesRequest
-	(*ListPoliciesResponse)(nil),   // 34: keelson.v1.ListPoliciesResponse
-	(*PolicyRequest)(nil),          // 35: keelson.v1.PolicyRequest
-	(*OrderResponse)(nil),          // 36: keelson.v1.OrderResponse
-	(*Job)(nil),                    // 37: keelson.v1.Job
-	(*ListJobsRequest)(nil),        // 38: keelson.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),       // 39: keelson.v1.ListJobsResponse
-	(*RetryJobRequest)(nil),        // 40: keelson.v1.RetryJobRequest
-	(*SweepRequest)(nil),           // 41: keelson.v1.SweepRequest
-	(*ConfirmClockRequest)(nil),    // 42: keelson.v1.ConfirmClockRequest
-	(*Order)(nil),                  // 43: keelson.v1.Order
-	(*ListOrdersRequest)(nil),      // 44: keelson.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),     // 45: keelson.v1.ListOrdersResponse
-	nil,                            // 46: keelson.v1.DeleteRequest.TagsEntry
-	nil,                            // 47: keelson.v1.ListPoliciesResponse.OriginsEntry
-	(*durationpb.Duration)(nil),    // 48: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),  // 49: google.protobuf.Timestamp
-	(*Read)(nil),                   // 50: keelson.v1.Read
-	(*File)(nil),                   // 51: keelson.v1.File
-	(*Striping)(nil),               // 52: keelson.v1.Striping
+	(*Details)(nil),                // 5: keelson.v1.Details
+	(*SetRollupResponse)(nil),      // 6: keelson.v1.SetRollupResponse
+	(*GetReadableRequest)(nil),     // 7: keelson.v1.GetReadableRequest
+	(*GetReadableResponse)(nil),    // 8: keelson.v1.GetReadableResponse
+	(*SetStripeRequest)(nil),       // 9: keelson.v1.SetStripeRequest
+	(*TrustCompactorsRequest)(nil), // 10: keelson.v1.TrustCompactorsRequest
+	(*DeleteRequest)(nil),          // 11: keelson.v1.DeleteRequest
+	(*DeleteResponse)(nil),         // 12: keelson.v1.DeleteResponse
+	(*ListDeletesRequest)(nil),     // 13: keelson.v1.ListDeletesRequest
+	(*ListDeletesResponse)(nil),    // 14: keelson.v1.ListDeletesResponse
+	(*Deletion)(nil),               // 15: keelson.v1.Deletion
+	(*Removal)(nil),                // 16: keelson.v1.Removal
+	(*ReopenRequest)(nil),          // 17: keelson.v1.ReopenRequest
+	(*ReopenResponse)(nil),         // 18: keelson.v1.ReopenResponse
+	(*VouchRequest)(nil),           // 19: keelson.v1.VouchRequest
+	(*DeclareWindowRequest)(nil),   // 20: keelson.v1.DeclareWindowRequest
+	(*DropLostFileRequest)(nil),    // 21: keelson.v1.DropLostFileRequest
+	(*DropTableRequest)(nil),       // 22: keelson.v1.DropTableRequest
+	(*DropTableResponse)(nil),      // 23: keelson.v1.DropTableResponse
+	(*EraseRequest)(nil),           // 24: keelson.v1.EraseRequest
+	(*UndoRequest)(nil),            // 25: keelson.v1.UndoRequest
+	(*UndoResponse)(nil),           // 26: keelson.v1.UndoResponse
+	(*UndoneTable)(nil),            // 27: keelson.v1.UndoneTable
+	(*FileTotal)(nil),              // 28: keelson.v1.FileTotal
+	(*Run)(nil),                    // 29: keelson.v1.Run
+	(*ListRunsRequest)(nil),        // 30: keelson.v1.ListRunsRequest
+	(*ListRunsResponse)(nil),       // 31: keelson.v1.ListRunsResponse
+	(*Policy)(nil),                 // 32: keelson.v1.Policy
+	(*Stripe)(nil),                 // 33: keelson.v1.Stripe
+	(*ListPoliciesRequest)(nil),    // 34: keelson.v1.ListPoliciesRequest
+	(*ListPoliciesResponse)(nil),   // 35: keelson.v1.ListPoliciesResponse
+	(*PolicyRequest)(nil),          // 36: keelson.v1.PolicyRequest
+	(*OrderResponse)(nil),          // 37: keelson.v1.OrderResponse
+	(*Job)(nil),                    // 38: keelson.v1.Job
+	(*ListJobsRequest)(nil),        // 39: keelson.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),       // 40: keelson.v1.ListJobsResponse
+	(*RetryJobRequest)(nil),        // 41: keelson.v1.RetryJobRequest
+	(*SweepRequest)(nil),           // 42: keelson.v1.SweepRequest
+	(*ConfirmClockRequest)(nil),    // 43: keelson.v1.ConfirmClockRequest
+	(*Order)(nil),                  // 44: keelson.v1.Order
+	(*ListOrdersRequest)(nil),      // 45: keelson.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),     // 46: keelson.v1.ListOrdersResponse
+	nil,                            // 47: keelson.v1.DeleteRequest.TagsEntry
+	nil,                            // 48: keelson.v1.ListPoliciesResponse.OriginsEntry
+	(*durationpb.Duration)(nil),    // 49: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),  // 50: google.protobuf.Timestamp
+	(*Read)(nil),                   // 51: keelson.v1.Read
+	(*File)(nil),                   // 52: keelson.v1.File
+	(*Striping)(nil),               // 53: keelson.v1.Striping
 }
 var file_keelson_v1_maintenance_proto_depIdxs = []int32{
-	48, // 0: keelson.v1.SetRetentionRequest.keep:type_name -> google.protobuf.Duration
+	49, // 0: keelson.v1.SetRetentionRequest.keep:type_name -> google.protobuf.Duration
 	2,  // 1: keelson.v1.SetRetentionResponse.impact:type_name -> keelson.v1.Impact
 	3,  // 2: keelson.v1.Impact.match:type_name -> keelson.v1.Match
-	48, // 3: keelson.v1.Impact.undo_window:type_name -> google.protobuf.Duration
-	48, // 4: keelson.v1.SetRollupRequest.window:type_name -> google.protobuf.Duration
-	48, // 5: keelson.v1.SetRollupRequest.delay:type_name -> google.protobuf.Duration
-	49, // 6: keelson.v1.SetRollupRequest.from:type_name -> google.protobuf.Timestamp
-	49, // 7: keelson.v1.GetReadableRequest.min_time:type_name -> google.protobuf.Timestamp
-	49, // 8: keelson.v1.DeleteRequest.min_time:type_name -> google.protobuf.Timestamp
-	49, // 9: keelson.v1.DeleteRequest.max_time:type_name -> google.protobuf.Timestamp
-	46, // 10: keelson.v1.DeleteRequest.tags:type_name -> keelson.v1.DeleteRequest.TagsEntry
-	2,  // 11: keelson.v1.DeleteResponse.impact:type_name -> keelson.v1.Impact
-	2,  // 12: keelson.v1.DeleteResponse.rollups:type_name -> keelson.v1.Impact
-	14, // 13: keelson.v1.ListDeletesResponse.deletes:type_name -> keelson.v1.Deletion
-	50, // 14: keelson.v1.ListDeletesResponse.read:type_name -> keelson.v1.Read
-	15, // 15: keelson.v1.Deletion.tables:type_name -> keelson.v1.Removal
-	49, // 16: keelson.v1.Deletion.saved:type_name -> google.protobuf.Timestamp
-	49, // 17: keelson.v1.Deletion.finished:type_name -> google.protobuf.Timestamp
-	49, // 18: keelson.v1.Deletion.undo_until:type_name -> google.protobuf.Timestamp
-	49, // 19: keelson.v1.ReopenRequest.min_time:type_name -> google.protobuf.Timestamp
-	49, // 20: keelson.v1.ReopenRequest.max_time:type_name -> google.protobuf.Timestamp
-	2,  // 21: keelson.v1.ReopenResponse.impact:type_name -> keelson.v1.Impact
-	2,  // 22: keelson.v1.ReopenResponse.rollups:type_name -> keelson.v1.Impact
-	49, // 23: keelson.v1.VouchRequest.min_time:type_name -> google.protobuf.Timestamp
-	49, // 24: keelson.v1.VouchRequest.max_time:type_name -> google.protobuf.Timestamp
-	48, // 25: keelson.v1.DeclareWindowRequest.window:type_name -> google.protobuf.Duration
-	51, // 26: keelson.v1.DropLostFileRequest.file:type_name -> keelson.v1.File
-	2,  // 27: keelson.v1.DropTableResponse.impact:type_name -> keelson.v1.Impact
-	43, // 28: keelson.v1.UndoResponse.orders:type_name -> keelson.v1.Order
-	26, // 29: keelson.v1.UndoResponse.tables:type_name -> keelson.v1.UndoneTable
-	27, // 30: keelson.v1.UndoneTable.uncovered:type_name -> keelson.v1.FileTotal
-	48, // 31: keelson.v1.UndoneTable.keep:type_name -> google.protobuf.Duration
-	27, // 32: keelson.v1.UndoneTable.expiring:type_name -> keelson.v1.FileTotal
-	49, // 33: keelson.v1.Run.window_start:type_name -> google.protobuf.Timestamp
-	49, // 34: keelson.v1.Run.window_end:type_name -> google.protobuf.Timestamp
-	49, // 35: keelson.v1.Run.landed:type_name -> google.protobuf.Timestamp
-	52, // 36: keelson.v1.Run.striping:type_name -> keelson.v1.Striping
-	28, // 37: keelson.v1.ListRunsResponse.runs:type_name -> keelson.v1.Run
-	50, // 38: keelson.v1.ListRunsResponse.read:type_name -> keelson.v1.Read
-	48, // 39: keelson.v1.Policy.keep:type_name -> google.protobuf.Duration
-	48, // 40: keelson.v1.Policy.window:type_name -> google.protobuf.Duration
-	48, // 41: keelson.v1.Policy.delay:type_name -> google.protobuf.Duration
-	48, // 42: keelson.v1.Policy.late:type_name -> google.protobuf.Duration
-	49, // 43: keelson.v1.Policy.from:type_name -> google.protobuf.Timestamp
-	49, // 44: keelson.v1.Policy.whole_until:type_name -> google.protobuf.Timestamp
-	48, // 45: keelson.v1.Policy.idle:type_name -> google.protobuf.Duration
-	31, // 46: keelson.v1.ListPoliciesResponse.policies:type_name -> keelson.v1.Policy
-	50, // 47: keelson.v1.ListPoliciesResponse.read:type_name -> keelson.v1.Read
-	32, // 48: keelson.v1.ListPoliciesResponse.stripes:type_name -> keelson.v1.Stripe
-	47, // 49: keelson.v1.ListPoliciesResponse.origins:type_name -> keelson.v1.ListPoliciesResponse.OriginsEntry
-	49, // 50: keelson.v1.Job.min_time:type_name -> google.protobuf.Timestamp
-	49, // 51: keelson.v1.Job.max_time:type_name -> google.protobuf.Timestamp
-	49, // 52: keelson.v1.Job.since:type_name -> google.protobuf.Timestamp
-	49, // 53: keelson.v1.Job.next_attempt:type_name -> google.protobuf.Timestamp
-	48, // 54: keelson.v1.Job.idle:type_name -> google.protobuf.Duration
-	37, // 55: keelson.v1.ListJobsResponse.jobs:type_name -> keelson.v1.Job
-	48, // 56: keelson.v1.ListJobsResponse.collection_late:type_name -> google.protobuf.Duration
-	48, // 57: keelson.v1.ListJobsResponse.clock_behind:type_name -> google.protobuf.Duration
-	50, // 58: keelson.v1.ListJobsResponse.read:type_name -> keelson.v1.Read
-	49, // 59: keelson.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
-	49, // 60: keelson.v1.Order.time:type_name -> google.protobuf.Timestamp
-	49, // 61: keelson.v1.Order.undo_until:type_name -> google.protobuf.Timestamp
-	43, // 62: keelson.v1.ListOrdersResponse.orders:type_name -> keelson.v1.Order
-	50, // 63: keelson.v1.ListOrdersResponse.read:type_name -> keelson.v1.Read
-	0,  // 64: keelson.v1.MaintenanceService.SetRetention:input_type -> keelson.v1.SetRetentionRequest
-	4,  // 65: keelson.v1.MaintenanceService.SetRollup:input_type -> keelson.v1.SetRollupRequest
-	8,  // 66: keelson.v1.MaintenanceService.SetStripe:input_type -> keelson.v1.SetStripeRequest
-	9,  // 67: keelson.v1.MaintenanceService.TrustCompactors:input_type -> keelson.v1.TrustCompactorsRequest
-	10, // 68: keelson.v1.MaintenanceService.Delete:input_type -> keelson.v1.DeleteRequest
-	12, // 69: keelson.v1.MaintenanceService.ListDeletes:input_type -> keelson.v1.ListDeletesRequest
-	16, // 70: keelson.v1.MaintenanceService.Reopen:input_type -> keelson.v1.ReopenRequest
-	18, // 71: keelson.v1.MaintenanceService.Vouch:input_type -> keelson.v1.VouchRequest
-	19, // 72: keelson.v1.MaintenanceService.DeclareWindow:input_type -> keelson.v1.DeclareWindowRequest
-	21, // 73: keelson.v1.MaintenanceService.DropTable:input_type -> keelson.v1.DropTableRequest
-	24, // 74: keelson.v1.MaintenanceService.Undo:input_type -> keelson.v1.UndoRequest
-	23, // 75: keelson.v1.MaintenanceService.Erase:input_type -> keelson.v1.EraseRequest
-	20, // 76: keelson.v1.MaintenanceService.DropLostFile:input_type -> keelson.v1.DropLostFileRequest
-	6,  // 77: keelson.v1.MaintenanceService.GetReadable:input_type -> keelson.v1.GetReadableRequest
-	29, // 78: keelson.v1.MaintenanceService.ListRuns:input_type -> keelson.v1.ListRunsRequest
-	33, // 79: keelson.v1.MaintenanceService.ListPolicies:input_type -> keelson.v1.ListPoliciesRequest
-	35, // 80: keelson.v1.MaintenanceService.ClearPolicy:input_type -> keelson.v1.PolicyRequest
-	35, // 81: keelson.v1.MaintenanceService.PausePolicy:input_type -> keelson.v1.PolicyRequest
-	35, // 82: keelson.v1.MaintenanceService.ResumePolicy:input_type -> keelson.v1.PolicyRequest
-	38, // 83: keelson.v1.MaintenanceService.ListJobs:input_type -> keelson.v1.ListJobsRequest
-	40, // 84: keelson.v1.MaintenanceService.RetryJob:input_type -> keelson.v1.RetryJobRequest
-	41, // 85: keelson.v1.MaintenanceService.HoldSweep:input_type -> keelson.v1.SweepRequest
-	41, // 86: keelson.v1.MaintenanceService.ReleaseSweep:input_type -> keelson.v1.SweepRequest
-	42, // 87: keelson.v1.MaintenanceService.ConfirmClock:input_type -> keelson.v1.ConfirmClockRequest
-	44, // 88: keelson.v1.MaintenanceService.ListOrders:input_type -> keelson.v1.ListOrdersRequest
-	1,  // 89: keelson.v1.MaintenanceService.SetRetention:output_type -> keelson.v1.SetRetentionResponse
-	5,  // 90: keelson.v1.MaintenanceService.SetRollup:output_type -> keelson.v1.SetRollupResponse
-	36, // 91: keelson.v1.MaintenanceService.SetStripe:output_type -> keelson.v1.OrderResponse
-	36, // 92: keelson.v1.MaintenanceService.TrustCompactors:output_type -> keelson.v1.OrderResponse
-	11, // 93: keelson.v1.MaintenanceService.Delete:output_type -> keelson.v1.DeleteResponse
-	13, // 94: keelson.v1.MaintenanceService.ListDeletes:output_type -> keelson.v1.ListDeletesResponse
-	17, // 95: keelson.v1.MaintenanceService.Reopen:output_type -> keelson.v1.ReopenResponse
-	36, // 96: keelson.v1.MaintenanceService.Vouch:output_type -> keelson.v1.OrderResponse
-	36, // 97: keelson.v1.MaintenanceService.DeclareWindow:output_type -> keelson.v1.OrderResponse
-	22, // 98: keelson.v1.MaintenanceService.DropTable:output_type -> keelson.v1.DropTableResponse
-	25, // 99: keelson.v1.MaintenanceService.Undo:output_type -> keelson.v1.UndoResponse
-	36, // 100: keelson.v1.MaintenanceService.Erase:output_type -> keelson.v1.OrderResponse
-	36, // 101: keelson.v1.MaintenanceService.DropLostFile:output_type -> keelson.v1.OrderResponse
-	7,  // 102: keelson.v1.MaintenanceService.GetReadable:output_type -> keelson.v1.GetReadableResponse
-	30, // 103: keelson.v1.MaintenanceService.ListRuns:output_type -> keelson.v1.ListRunsResponse
-	34, // 104: keelson.v1.MaintenanceService.ListPolicies:output_type -> keelson.v1.ListPoliciesResponse
-	36, // 105: keelson.v1.MaintenanceService.ClearPolicy:output_type -> keelson.v1.OrderResponse
-	36, // 106: keelson.v1.MaintenanceService.PausePolicy:output_type -> keelson.v1.OrderResponse
-	36, // 107: keelson.v1.MaintenanceService.ResumePolicy:output_type -> keelson.v1.OrderResponse
-	39, // 108: keelson.v1.MaintenanceService.ListJobs:output_type -> keelson.v1.ListJobsResponse
-	36, // 109: keelson.v1.MaintenanceService.RetryJob:output_type -> keelson.v1.OrderResponse
-	36, // 110: keelson.v1.MaintenanceService.HoldSweep:output_type -> keelson.v1.OrderResponse
-	36, // 111: keelson.v1.MaintenanceService.ReleaseSweep:output_type -> keelson.v1.OrderResponse
-	36, // 112: keelson.v1.MaintenanceService.ConfirmClock:output_type -> keelson.v1.OrderResponse
-	45, // 113: keelson.v1.MaintenanceService.ListOrders:output_type -> keelson.v1.ListOrdersResponse
-	89, // [89:114] is the sub-list for method output_type
-	64, // [64:89] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	49, // 3: keelson.v1.Impact.undo_window:type_name -> google.protobuf.Duration
+	49, // 4: keelson.v1.SetRollupRequest.window:type_name -> google.protobuf.Duration
+	49, // 5: keelson.v1.SetRollupRequest.delay:type_name -> google.protobuf.Duration
+	50, // 6: keelson.v1.SetRollupRequest.from:type_name -> google.protobuf.Timestamp
+	5,  // 7: keelson.v1.SetRollupRequest.details:type_name -> keelson.v1.Details
+	5,  // 8: keelson.v1.SetRollupRequest.forget:type_name -> keelson.v1.Details
+	50, // 9: keelson.v1.GetReadableRequest.min_time:type_name -> google.protobuf.Timestamp
+	50, // 10: keelson.v1.DeleteRequest.min_time:type_name -> google.protobuf.Timestamp
+	50, // 11: keelson.v1.DeleteRequest.max_time:type_name -> google.protobuf.Timestamp
+	47, // 12: keelson.v1.DeleteRequest.tags:type_name -> keelson.v1.DeleteRequest.TagsEntry
+	2,  // 13: keelson.v1.DeleteResponse.impact:type_name -> keelson.v1.Impact
+	2,  // 14: keelson.v1.DeleteResponse.rollups:type_name -> keelson.v1.Impact
+	15, // 15: keelson.v1.ListDeletesResponse.deletes:type_name -> keelson.v1.Deletion
+	51, // 16: keelson.v1.ListDeletesResponse.read:type_name -> keelson.v1.Read
+	16, // 17: keelson.v1.Deletion.tables:type_name -> keelson.v1.Removal
+	50, // 18: keelson.v1.Deletion.saved:type_name -> google.protobuf.Timestamp
+	50, // 19: keelson.v1.Deletion.finished:type_name -> google.protobuf.Timestamp
+	50, // 20: keelson.v1.Deletion.undo_until:type_name -> google.protobuf.Timestamp
+	50, // 21: keelson.v1.ReopenRequest.min_time:type_name -> google.protobuf.Timestamp
+	50, // 22: keelson.v1.ReopenRequest.max_time:type_name -> google.protobuf.Timestamp
+	2,  // 23: keelson.v1.ReopenResponse.impact:type_name -> keelson.v1.Impact
+	2,  // 24: keelson.v1.ReopenResponse.rollups:type_name -> keelson.v1.Impact
+	50, // 25: keelson.v1.VouchRequest.min_time:type_name -> google.protobuf.Timestamp
+	50, // 26: keelson.v1.VouchRequest.max_time:type_name -> google.protobuf.Timestamp
+	49, // 27: keelson.v1.DeclareWindowRequest.window:type_name -> google.protobuf.Duration
+	52, // 28: keelson.v1.DropLostFileRequest.file:type_name -> keelson.v1.File
+	2,  // 29: keelson.v1.DropTableResponse.impact:type_name -> keelson.v1.Impact
+	44, // 30: keelson.v1.UndoResponse.orders:type_name -> keelson.v1.Order
+	27, // 31: keelson.v1.UndoResponse.tables:type_name -> keelson.v1.UndoneTable
+	28, // 32: keelson.v1.UndoneTable.uncovered:type_name -> keelson.v1.FileTotal
+	49, // 33: keelson.v1.UndoneTable.keep:type_name -> google.protobuf.Duration
+	28, // 34: keelson.v1.UndoneTable.expiring:type_name -> keelson.v1.FileTotal
+	50, // 35: keelson.v1.Run.window_start:type_name -> google.protobuf.Timestamp
+	50, // 36: keelson.v1.Run.window_end:type_name -> google.protobuf.Timestamp
+	50, // 37: keelson.v1.Run.landed:type_name -> google.protobuf.Timestamp
+	53, // 38: keelson.v1.Run.striping:type_name -> keelson.v1.Striping
+	29, // 39: keelson.v1.ListRunsResponse.runs:type_name -> keelson.v1.Run
+	51, // 40: keelson.v1.ListRunsResponse.read:type_name -> keelson.v1.Read
+	49, // 41: keelson.v1.Policy.keep:type_name -> google.protobuf.Duration
+	49, // 42: keelson.v1.Policy.window:type_name -> google.protobuf.Duration
+	49, // 43: keelson.v1.Policy.delay:type_name -> google.protobuf.Duration
+	49, // 44: keelson.v1.Policy.late:type_name -> google.protobuf.Duration
+	5,  // 45: keelson.v1.Policy.details:type_name -> keelson.v1.Details
+	50, // 46: keelson.v1.Policy.from:type_name -> google.protobuf.Timestamp
+	50, // 47: keelson.v1.Policy.whole_until:type_name -> google.protobuf.Timestamp
+	49, // 48: keelson.v1.Policy.idle:type_name -> google.protobuf.Duration
+	32, // 49: keelson.v1.ListPoliciesResponse.policies:type_name -> keelson.v1.Policy
+	51, // 50: keelson.v1.ListPoliciesResponse.read:type_name -> keelson.v1.Read
+	33, // 51: keelson.v1.ListPoliciesResponse.stripes:type_name -> keelson.v1.Stripe
+	48, // 52: keelson.v1.ListPoliciesResponse.origins:type_name -> keelson.v1.ListPoliciesResponse.OriginsEntry
+	50, // 53: keelson.v1.Job.min_time:type_name -> google.protobuf.Timestamp
+	50, // 54: keelson.v1.Job.max_time:type_name -> google.protobuf.Timestamp
+	50, // 55: keelson.v1.Job.since:type_name -> google.protobuf.Timestamp
+	50, // 56: keelson.v1.Job.next_attempt:type_name -> google.protobuf.Timestamp
+	49, // 57: keelson.v1.Job.idle:type_name -> google.protobuf.Duration
+	38, // 58: keelson.v1.ListJobsResponse.jobs:type_name -> keelson.v1.Job
+	49, // 59: keelson.v1.ListJobsResponse.collection_late:type_name -> google.protobuf.Duration
+	49, // 60: keelson.v1.ListJobsResponse.clock_behind:type_name -> google.protobuf.Duration
+	51, // 61: keelson.v1.ListJobsResponse.read:type_name -> keelson.v1.Read
+	50, // 62: keelson.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
+	50, // 63: keelson.v1.Order.time:type_name -> google.protobuf.Timestamp
+	50, // 64: keelson.v1.Order.undo_until:type_name -> google.protobuf.Timestamp
+	44, // 65: keelson.v1.ListOrdersResponse.orders:type_name -> keelson.v1.Order
+	51, // 66: keelson.v1.ListOrdersResponse.read:type_name -> keelson.v1.Read
+	0,  // 67: keelson.v1.MaintenanceService.SetRetention:input_type -> keelson.v1.SetRetentionRequest
+	4,  // 68: keelson.v1.MaintenanceService.SetRollup:input_type -> keelson.v1.SetRollupRequest
+	9,  // 69: keelson.v1.MaintenanceService.SetStripe:input_type -> keelson.v1.SetStripeRequest
+	10, // 70: keelson.v1.MaintenanceService.TrustCompactors:input_type -> keelson.v1.TrustCompactorsRequest
+	11, // 71: keelson.v1.MaintenanceService.Delete:input_type -> keelson.v1.DeleteRequest
+	13, // 72: keelson.v1.MaintenanceService.ListDeletes:input_type -> keelson.v1.ListDeletesRequest
+	17, // 73: keelson.v1.MaintenanceService.Reopen:input_type -> keelson.v1.ReopenRequest
+	19, // 74: keelson.v1.MaintenanceService.Vouch:input_type -> keelson.v1.VouchRequest
+	20, // 75: keelson.v1.MaintenanceService.DeclareWindow:input_type -> keelson.v1.DeclareWindowRequest
+	22, // 76: keelson.v1.MaintenanceService.DropTable:input_type -> keelson.v1.DropTableRequest
+	25, // 77: keelson.v1.MaintenanceService.Undo:input_type -> keelson.v1.UndoRequest
+	24, // 78: keelson.v1.MaintenanceService.Erase:input_type -> keelson.v1.EraseRequest
+	21, // 79: keelson.v1.MaintenanceService.DropLostFile:input_type -> keelson.v1.DropLostFileRequest
+	7,  // 80: keelson.v1.MaintenanceService.GetReadable:input_type -> keelson.v1.GetReadableRequest
+	30, // 81: keelson.v1.MaintenanceService.ListRuns:input_type -> keelson.v1.ListRunsRequest
+	34, // 82: keelson.v1.MaintenanceService.ListPolicies:input_type -> keelson.v1.ListPoliciesRequest
+	36, // 83: keelson.v1.MaintenanceService.ClearPolicy:input_type -> keelson.v1.PolicyRequest
+	36, // 84: keelson.v1.MaintenanceService.PausePolicy:input_type -> keelson.v1.PolicyRequest
+	36, // 85: keelson.v1.MaintenanceService.ResumePolicy:input_type -> keelson.v1.PolicyRequest
+	39, // 86: keelson.v1.MaintenanceService.ListJobs:input_type -> keelson.v1.ListJobsRequest
+	41, // 87: keelson.v1.MaintenanceService.RetryJob:input_type -> keelson.v1.RetryJobRequest
+	42, // 88: keelson.v1.MaintenanceService.HoldSweep:input_type -> keelson.v1.SweepRequest
+	42, // 89: keelson.v1.MaintenanceService.ReleaseSweep:input_type -> keelson.v1.SweepRequest
+	43, // 90: keelson.v1.MaintenanceService.ConfirmClock:input_type -> keelson.v1.ConfirmClockRequest
+	45, // 91: keelson.v1.MaintenanceService.ListOrders:input_type -> keelson.v1.ListOrdersRequest
+	1,  // 92: keelson.v1.MaintenanceService.SetRetention:output_type -> keelson.v1.SetRetentionResponse
+	6,  // 93: keelson.v1.MaintenanceService.SetRollup:output_type -> keelson.v1.SetRollupResponse
+	37, // 94: keelson.v1.MaintenanceService.SetStripe:output_type -> keelson.v1.OrderResponse
+	37, // 95: keelson.v1.MaintenanceService.TrustCompactors:output_type -> keelson.v1.OrderResponse
+	12, // 96: keelson.v1.MaintenanceService.Delete:output_type -> keelson.v1.DeleteResponse
+	14, // 97: keelson.v1.MaintenanceService.ListDeletes:output_type -> keelson.v1.ListDeletesResponse
+	18, // 98: keelson.v1.MaintenanceService.Reopen:output_type -> keelson.v1.ReopenResponse
+	37, // 99: keelson.v1.MaintenanceService.Vouch:output_type -> keelson.v1.OrderResponse
+	37, // 100: keelson.v1.MaintenanceService.DeclareWindow:output_type -> keelson.v1.OrderResponse
+	23, // 101: keelson.v1.MaintenanceService.DropTable:output_type -> keelson.v1.DropTableResponse
+	26, // 102: keelson.v1.MaintenanceService.Undo:output_type -> keelson.v1.UndoResponse
+	37, // 103: keelson.v1.MaintenanceService.Erase:output_type -> keelson.v1.OrderResponse
+	37, // 104: keelson.v1.MaintenanceService.DropLostFile:output_type -> keelson.v1.OrderResponse
+	8,  // 105: keelson.v1.MaintenanceService.GetReadable:output_type -> keelson.v1.GetReadableResponse
+	31, // 106: keelson.v1.MaintenanceService.ListRuns:output_type -> keelson.v1.ListRunsResponse
+	35, // 107: keelson.v1.MaintenanceService.ListPolicies:output_type -> keelson.v1.ListPoliciesResponse
+	37, // 108: keelson.v1.MaintenanceService.ClearPolicy:output_type -> keelson.v1.OrderResponse
+	37, // 109: keelson.v1.MaintenanceService.PausePolicy:output_type -> keelson.v1.OrderResponse
+	37, // 110: keelson.v1.MaintenanceService.ResumePolicy:output_type -> keelson.v1.OrderResponse
+	40, // 111: keelson.v1.MaintenanceService.ListJobs:output_type -> keelson.v1.ListJobsResponse
+	37, // 112: keelson.v1.MaintenanceService.RetryJob:output_type -> keelson.v1.OrderResponse
+	37, // 113: keelson.v1.MaintenanceService.HoldSweep:output_type -> keelson.v1.OrderResponse
+	37, // 114: keelson.v1.MaintenanceService.ReleaseSweep:output_type -> keelson.v1.OrderResponse
+	37, // 115: keelson.v1.MaintenanceService.ConfirmClock:output_type -> keelson.v1.OrderResponse
+	46, // 116: keelson.v1.MaintenanceService.ListOrders:output_type -> keelson.v1.ListOrdersResponse
+	92, // [92:117] is the sub-list for method output_type
+	67, // [67:92] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_maintenance_proto_init() }
@@ -3956,16 +4058,16 @@ func file_keelson_v1_maintenance_proto_init() {
 	file_keelson_v1_catalog_proto_init()
 	file_keelson_v1_maintenance_proto_msgTypes[0].OneofWrappers = []any{}
 	file_keelson_v1_maintenance_proto_msgTypes[4].OneofWrappers = []any{}
-	file_keelson_v1_maintenance_proto_msgTypes[7].OneofWrappers = []any{}
-	file_keelson_v1_maintenance_proto_msgTypes[10].OneofWrappers = []any{}
-	file_keelson_v1_maintenance_proto_msgTypes[35].OneofWrappers = []any{}
+	file_keelson_v1_maintenance_proto_msgTypes[8].OneofWrappers = []any{}
+	file_keelson_v1_maintenance_proto_msgTypes[11].OneofWrappers = []any{}
+	file_keelson_v1_maintenance_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_maintenance_proto_rawDesc), len(file_keelson_v1_maintenance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

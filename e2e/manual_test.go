@@ -41,6 +41,7 @@ var newYear = []point{
 var scenes = map[string]func(*stage){
 	"start.md":                           (*stage).open,
 	"operating/clocks.md":                (*stage).open,
+	"operating/energy.md":                (*stage).open,
 	"operating/grace-and-horizon.md":     (*stage).open,
 	"operating/lead-moves.md":            (*stage).open,
 	"operating/overloaded.md":            (*stage).open,

@@ -33,6 +33,8 @@ type Lineage struct {
 	Cleared bool
 	// DropIsRevocable is set while the table keeps files only so that its drop can be undone. It may have newer ones too.
 	DropIsRevocable bool
+	// Details are those that this rollup's own policy asks for.
+	Details Details
 	// Rollups names the tables whose source this one is.
 	Rollups []string
 	// RoundedUntil, Origin and StripeTag are as in a Policy.

@@ -46,6 +46,8 @@ type RollupTask struct {
 	Window      time.Duration
 	// Spec is that of the rollup, if the executor is a SpecChecker.
 	Spec string
+	// Details are those of the rollup's own policy. Rows that have some already, in the inputs, pass them on.
+	Details Details
 	// Span holds whole windows, aligned to the Unix epoch.
 	Span Span
 	// Inputs are the files of every shard that overlap Span. They may reach beyond it, and are

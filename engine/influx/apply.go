@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	eval "github.com/influxdata/influxdb/query"
 	"github.com/influxdata/influxql"
 
 	"github.com/tidewell-grid/keelson/model"
@@ -25,6 +24,9 @@ func (e *evaluation) apply(c *influxql.Call, inputs []*input, stepsBack int) str
 	case comparing:
 		return e.follow(c, e.argument(c, inputs, stepsBack+1))
 	case integrating:
+		if c.Name == durationIn {
+			return e.durations(c, inputs, span)
+		}
 		return e.integrate(c, inputs, span)
 	case forecasting:
 		return e.forecast(c, e.argument(c, inputs, stepsBack))
@@ -53,14 +55,14 @@ func (e *evaluation) resultType(c *influxql.Call, inputs []*input) influxql.Data
 	if inner, ok := c.Args[0].(*influxql.Call); ok {
 		t = e.resultType(inner, inputs)
 	}
-	t, _ = eval.FunctionTypeMapper{}.CallType(c.Name, []influxql.DataType{t}) // It never fails.
+	t, _ = callTypes{}.CallType(c.Name, []influxql.DataType{t}) // It never fails.
 	return t
 }
 
 // joinOf names the function that joins the planner's values of a group's members, where that is not the call's own. A group
 // has several only if its table is named several times. Its points then count each time, and their spread stays the same.
-// A deviation is left to the planner only if there is one member.
-var joinOf = map[string]string{"count": "sum", "spread": "max", "stddev": "max"}
+// A deviation or a percentile is left to the planner only if there is one member.
+var joinOf = map[string]string{"count": "sum", "spread": "max", "stddev": "max", "percentile": "max"}
 
 func (e *evaluation) summarize(c *influxql.Call, inputs []*input, span model.Span, from stream) stream {
 	name := c.Name

@@ -44,9 +44,10 @@ func (p *plan) sureSteps(ascending bool) model.Span {
 	}
 	cutsStart, cutsEnd := sure.Min > math.MinInt64, sure.Max < math.MaxInt64
 	fills := p.step.Every > 0 && p.fill != influxql.NoFill && len(p.calls) > 0 && p.own.span.Min > math.MinInt64 // With no start, the first point sets the first step.
-	shiftsPage := p.rows != (page{}) && (ascending && cutsStart || !ascending && cutsEnd) && (!fills || p.hasShape(comparing, listing))
+	shiftsPage := p.rows != (page{}) && (ascending && cutsStart || !ascending && cutsEnd) && (!fills || p.hasShape(comparing, listing, integrating))
 	carriesRates := p.fill == influxql.PreviousFill && (len(p.calls) == 0 || len(p.calls) > 1 && p.hasShape(comparing))
-	spansAll := p.hasShape(integrating, forecasting) || p.step.Every == 0 && p.hasShape(summarizing, listing)
+	// A window that the range cuts tells its last point, so the line from there is known. A subquery's row does not.
+	spansAll := p.hasShape(forecasting) || p.nested && p.hasShape(integrating) || p.step.Every == 0 && p.hasShape(summarizing, listing, integrating)
 	if sure.Min > sure.Max || shiftsPage || carriesRates || spansAll {
 		return never
 	}

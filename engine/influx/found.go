@@ -67,7 +67,7 @@ func kindsIn(l *points.List) (kinds names.Kinds) {
 // kindsUsedBy is given those of the raw points of the input's field. Only a field of several kinds needs a further pass over them.
 func (s *selection) kindsUsedBy(in *input, read names.Kinds) (kinds names.Kinds, _ error) {
 	switch {
-	case in.function == "count":
+	case in.function == "count", in.function == durationIn:
 		return 0, nil
 	case in.aggregated:
 		return in.kindsOfRows()
@@ -99,11 +99,15 @@ func (in *input) kindsOfRows() (kinds names.Kinds, _ error) {
 // kindOf returns the kind of the input's value for one step, if it has one.
 func (in *input) kindOf(row *query.Row) (kinds names.Kinds) {
 	all := in.declared[in.field.Val]
-	switch p := valueOf(row, in.function, all); {
+	function := in.function
+	if in.detail != 0 { // Its points have the type that their sum has.
+		function = "sum"
+	}
+	switch p := valueOf(row, function, all); {
 	case p.Kind == 0 || in.function == "mean" || in.function == "stddev": // Those are floats for any field.
 		return 0
-	case p.Kind == points.Unsigned && mayOutgrow(in.function), digitsOf(p) != "": // One long value must not round the others.
-		return kinds.With(integerKind(row, all, in.function))
+	case p.Kind == points.Unsigned && mayOutgrow(function), digitsOf(p) != "": // One long value must not round the others.
+		return kinds.With(integerKind(row, all, function))
 	default:
 		return kinds.With(p.Kind)
 	}

@@ -61,6 +61,7 @@ var functions = map[string]function{
 
 	"cumulative_sum":        {shape: accumulating, takes: onlyNumbers},
 	"integral":              {shape: integrating, takes: onlyNumbers},
+	durationIn:              {shape: integrating, counts: true},
 	"holt_winters":          {shape: forecasting, takes: onlyNumbers},
 	"holt_winters_with_fit": {shape: forecasting, takes: onlyNumbers},
 }
@@ -97,7 +98,7 @@ func checkCall(outermost *influxql.Call) error {
 
 // countOf returns the largest number of points that a call is given, of which it may hold as many.
 func countOf(c *influxql.Call) (count int) {
-	if c.Name == "percentile" {
+	if c.Name == "percentile" || c.Name == durationIn {
 		return 0
 	}
 	for i := range c.Args {

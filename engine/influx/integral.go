@@ -6,6 +6,7 @@ import (
 
 	"github.com/influxdata/influxql"
 
+	"github.com/tidewell-grid/keelson/engine/internal/detail"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -17,20 +18,7 @@ func (e *evaluation) integrate(c *influxql.Call, inputs []*input, span model.Spa
 		if e.plan.step.Every == 0 && e.onlyIntegratesFloats() {
 			a.span = model.AllTime()
 		}
-		var last points.Point
-		for s := range e.merged(e.group.members, inputs) {
-			if last.Kind != 0 && !a.addLine(last, s.Point) {
-				return
-			}
-			last = s.Point
-		}
-		if last.Kind == 0 {
-			return
-		}
-		if !a.begun {
-			a.row = e.plan.rowTime(last.Time, a.span)
-		}
-		a.giveRow()
+		a.addAll(e.group.members, inputs)
 	}
 }
 
@@ -48,11 +36,79 @@ type area struct {
 	span  model.Span
 	unit  float64
 	yield func(sample) bool
+	// state, if it has a kind, is the Identity of the value whose duration is taken in place of the area.
+	state points.Point
 
+	// last is the point that it has come to.
+	last points.Point
 	// If begun is set, the row of this time has the sum so far.
 	begun bool
 	row   int64
 	sum   float64
+}
+
+// addAll gives the rows of one line through the points of some members.
+func (a *area) addAll(members []*member, inputs []*input) {
+	if in := inputs[members[0].read.position]; in.aggregated {
+		all := stretchesOf(members, in)
+		if !a.ascending {
+			slices.Reverse(all)
+		}
+		if slices.ContainsFunc(all, func(s detail.Stretch) bool { return !a.addStretch(&s) }) {
+			return
+		}
+	} else {
+		for s := range a.merged(members, inputs) {
+			if !a.moveTo(s.Point) {
+				return
+			}
+		}
+	}
+	if a.last.Kind == 0 {
+		return
+	}
+	if !a.begun {
+		a.row = a.plan.rowTime(a.last.Time, a.span)
+	}
+	a.giveRow()
+}
+
+func (a *area) moveTo(next points.Point) bool {
+	from := a.last
+	a.last = next
+	return from.Kind == 0 || a.addLine(from, next)
+}
+
+// addStretch takes one that lies within a step.
+func (a *area) addStretch(s *detail.Stretch) bool {
+	enters, leaves := s.First, s.Last
+	if !a.ascending {
+		enters, leaves = leaves, enters
+	}
+	if a.meter.work(1) != nil || !a.moveTo(enters) {
+		return false
+	}
+	within := s.Area * (float64(time.Second) / a.unit)
+	if a.state.Kind != 0 {
+		within = float64(s.TimeIn(a.state)) / a.unit
+	}
+	a.last = leaves
+	return enters.Time == leaves.Time || a.add(a.plan.rowTime(s.First.Time, a.span), within)
+}
+
+// heights returns those of the line at two points.
+func (a *area) heights(from, to points.Point) (first, last float64) {
+	if a.state.Kind == 0 {
+		return asNumber[float64](from), asNumber[float64](to)
+	}
+	earlier := from
+	if to.Time < from.Time {
+		earlier = to
+	}
+	if earlier.Identity() == a.state {
+		return 1, 1
+	}
+	return 0, 0
 }
 
 func (a *area) giveRow() bool { return a.yield(sample{Point: floatAt(a.row, a.sum)}) }
@@ -62,7 +118,7 @@ func (a *area) addLine(from, to points.Point) bool {
 	if !a.countEmptySteps(from.Time, to.Time) {
 		return false
 	}
-	first, last := asNumber[float64](from), asNumber[float64](to)
+	first, last := a.heights(from, to)
 	for at, height := from.Time, first; at != to.Time; {
 		edge, next := a.nextEdge(at, to.Time), last
 		if edge != to.Time {

@@ -53,7 +53,9 @@ func (p *plan) isScaleFree() bool {
 
 // needsDetail reports whether a plan needs more of a window than each has.
 func (p *plan) needsDetail() bool {
-	return slices.ContainsFunc(p.inputs, func(inputs []*input) bool { return len(inputs) > 0 && inputs[0].function == "stddev" })
+	return slices.ContainsFunc(p.inputs, func(inputs []*input) bool {
+		return len(inputs) > 0 && (inputs[0].function == "stddev" || inputs[0].detail != 0)
+	})
 }
 
 // hasRowsOfTheirOwnTime reports whether each row depends only on the points of its own instant or step.

@@ -109,19 +109,5 @@ func compareQuickly(a, b *points.Point) int {
 	return compare(*a, *b)
 }
 
-// identityOf returns the same for equal values.
-func identityOf(p points.Point) points.Point {
-	switch {
-	case p.Kind == points.Text:
-		return points.Point{Kind: p.Kind, Text: p.Text}
-	case p.Kind == points.Boolean:
-	case asNumber[float64](p) == 0: // A float has two zeros.
-		return floatAt(0, 0)
-	case math.Abs(asNumber[float64](p)) < points.ExactBelow:
-		return floatAt(0, asNumber[float64](p))
-	}
-	return points.Point{Kind: p.Kind, Bits: p.Bits}
-}
-
 // distance returns the nanoseconds between two times, in either order.
 func distance(a, b int64) float64 { return float64(uint64(max(a, b) - min(a, b))) }

@@ -44,11 +44,14 @@ type input struct {
 	ascending bool
 	// function is the first that is applied to the field. For raw rows it is empty, and field is nil.
 	function string
+	call     *influxql.Call
 	field    *influxql.VarRef
 	// aux are the fields and tags that come with each point.
 	aux []influxql.VarRef
 	// aggregated is set if the planner computes the function, and so may read rollups. Otherwise it reads raw points.
 	aggregated bool
+	// detail, if set, is the kind from which the function can be computed too. Its read then decides whether it is aggregated.
+	detail points.Kind
 	// takes is what the call accepts of the field. skipsTexts is set if it therefore passes over the field's strings.
 	takes      takes
 	skipsTexts bool
@@ -135,7 +138,7 @@ func (p *plan) wanted(ascending bool) (inputs []input) {
 		chain := chainOf(c.Call)
 		first, in := chain[len(chain)-1], base
 		in.function, in.field, in.span = first.Name, first.Args[0].(*influxql.VarRef), p.spanOf(stepsBack(c.Call), ascending)
-		in.takes = takesOf(c)
+		in.call, in.takes = first, takesOf(c)
 		for _, tag := range rankedBy(first) {
 			in.function, in.timed, in.tags = extremeOf[first.Name], true, union(in.tags, []string{tag.(*influxql.VarRef).Val})
 		}
@@ -170,7 +173,7 @@ func (p *plan) inputFrom(from *source, in input) *input {
 	if from.inner != nil && in.field == nil && len(in.fields()) > 0 {
 		in.aux = append(in.aux, influxql.VarRef{Val: everyRow, Type: influxql.AnyField})
 	}
-	in.aggregated = p.canAggregate(&in)
+	in.aggregated, in.detail = p.canAggregate(&in), p.detailFor(&in)
 	if in.field != nil && in.takes != anyValue {
 		kinds := in.declared[in.field.Val]
 		in.skipsTexts = kinds.Has(points.Text) && widest(kinds) != influxql.String
@@ -250,6 +253,7 @@ type readKey struct {
 	span       model.Span
 	rankedBy   string
 	aggregated bool
+	detail     points.Kind
 	skipsTexts bool
 }
 
@@ -261,7 +265,7 @@ func (s *selection) assignRead(p *plan, in *input, position int, shared map[read
 	if err := s.meter.hold(inputBytes + (len(in.aux)+len(in.tags))*nameBytes); err != nil {
 		return err
 	}
-	key := readKey{source: position, span: in.span, aggregated: in.aggregated, skipsTexts: in.picksNoText()}
+	key := readKey{source: position, span: in.span, aggregated: in.aggregated, detail: in.detail, skipsTexts: in.picksNoText()}
 	if len(in.tags) > len(p.own.tags) {
 		key.rankedBy = fmt.Sprintf("%q", in.tags)
 	}

@@ -26,6 +26,8 @@ type read struct {
 	inputs   []*input
 	subquery *plan
 	use      use
+	// lacksPoints is set if its inputs need a detail, and nothing else is left of some points.
+	lacksPoints bool
 
 	members []*member
 	// sure holds the times at which its points are known to be just those of the range.
@@ -108,6 +110,11 @@ func (m *member) firstTime() int64 {
 
 // readAll reads a plan's sources. It holds a core only in between, and when it returns.
 func (s *selection) readAll(ctx context.Context, p *plan, ofRows use) error {
+	for _, r := range p.reads { // All are chosen first, since a read that proves too large keeps the others from running.
+		if err := s.chooseWindows(ctx, r); err != nil {
+			return err
+		}
+	}
 	for _, r := range p.reads {
 		r.use = p.useOfReads(ofRows)
 		if err := s.run(ctx, r); err != nil {
@@ -136,6 +143,8 @@ func (s *selection) run(ctx context.Context, r *read) error {
 		return err
 	case in.aggregated && selector.Filter != nil:
 		return s.aggregatePassing(ctx, r, selector)
+	case in.aggregated && in.detail != 0:
+		return s.aggregateDetails(ctx, r, selector)
 	case in.aggregated:
 		return s.aggregate(ctx, r, selector)
 	case in.rowsWanted > 0:
@@ -150,9 +159,7 @@ func (s *selection) aggregatePassing(ctx context.Context, r *read, selector quer
 		return err
 	}
 	r.members = nil
-	for _, in := range r.inputs {
-		in.aggregated = false
-	}
+	r.setAggregated(false)
 	return s.readPoints(ctx, r, selector)
 }
 
@@ -189,6 +196,12 @@ func (s *selection) aggregate(ctx context.Context, r *read, selector query.Selec
 		aggregation.OptionalIn[in.field.Val] &^= needsOf[in.function]
 		aggregation.Needs |= needsOf[in.function]
 		aggregation.Optional |= tellingKinds(in)
+	}
+	switch aggregation.Detail = r.inputs[0].detail; aggregation.Detail {
+	case points.Sketch:
+		aggregation.Needs |= query.Sums
+	case points.Area, points.States:
+		aggregation.Needs, aggregation.GroupBy = query.Totals, union(aggregation.GroupBy, r.allTags())
 	}
 	groups, err := s.aggregateAcrossCuts(ctx, r, &selector, aggregation)
 	s.load = max(s.load, query.LoadOf(groups))

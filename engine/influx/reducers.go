@@ -2,7 +2,6 @@ package influx
 
 import (
 	"cmp"
-	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -34,7 +33,7 @@ func (e *evaluation) newReducer(name string, c *influxql.Call) reducer {
 	case "distinct":
 		return &distinct{positions: map[points.Point]int{}, precedes: e.precedes}
 	case "percentile":
-		percent := asNumber[float64](pointOf(influxql.Eval(c.Args[1], nil)))
+		percent := percentOf(c)
 		return &holder{compute: func(all *ranking) []sample { return percentile(all, percent) }}
 	case "median":
 		return &holder{compute: median}
@@ -186,7 +185,7 @@ type distinct struct {
 
 func (d *distinct) add(s sample) int {
 	if len(d.kept) == 0 || s.Kind != d.kept[d.recent].Kind || s.Bits != d.kept[d.recent].Bits || s.Text != d.kept[d.recent].Text {
-		value, known := identityOf(s.Point), false
+		value, known := s.Identity(), false
 		if d.recent, known = d.positions[value]; !known {
 			d.recent, d.positions[value], d.kept = len(d.kept), len(d.kept), append(d.kept, sample{Point: s.Point})
 		}
@@ -217,9 +216,8 @@ func median(all *ranking) []sample {
 
 // percentile picks the sample of the nearest rank, if there is one.
 func percentile(all *ranking, percent float64) []sample {
-	rank := math.Round(float64(all.Len()) * percent / 100)
-	if rank >= 1 && rank <= float64(all.Len()) {
-		return []sample{all.at(int(rank) - 1)}
+	if rank, exists := rankOf(percent, uint64(all.Len())); exists {
+		return []sample{all.at(int(rank))}
 	}
 	return nil
 }

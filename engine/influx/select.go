@@ -126,7 +126,11 @@ func (s *selection) prepare(ctx context.Context, statement *influxql.SelectState
 		return nil, err
 	}
 	// InfluxDB's compiler only judges the statement. What it builds would run on goroutines where nothing can recover.
-	if _, err := eval.Compile(statement, eval.CompileOptions{Now: s.now}); err != nil {
+	judged, err := withoutDurations(statement)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := eval.Compile(judged, eval.CompileOptions{Now: s.now}); err != nil {
 		return nil, invalid(err)
 	}
 	l, err := s.levelOf(ctx, statement, nil)

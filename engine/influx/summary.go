@@ -44,9 +44,9 @@ func (a *aggregates) begin(m *member) {
 func (a *aggregates) advance() bool {
 	for p := &a.value; len(a.rows) > 0; {
 		if last := len(a.rows) - 1; a.ascending {
-			*p, a.rows = valueOf(a.rows[0], a.function, a.kinds), a.rows[1:]
+			*p, a.rows = a.valueOf(a.rows[0]), a.rows[1:]
 		} else {
-			*p, a.rows = valueOf(a.rows[last], a.function, a.kinds), a.rows[:last]
+			*p, a.rows = a.valueOf(a.rows[last]), a.rows[:last]
 		}
 		if len(a.member.extremes) > 0 {
 			if reached, located := a.member.extremes[extreme{a.function, a.field.Val}]; located {
@@ -62,6 +62,13 @@ func (a *aggregates) advance() bool {
 		}
 	}
 	return false
+}
+
+func (a *aggregates) valueOf(row *query.Row) points.Point {
+	if a.detail == points.Sketch {
+		return a.percentileOf(row)
+	}
+	return valueOf(row, a.function, a.kinds)
 }
 
 // typeOfValue is that of the column, unless a sum or a spread of integers has outgrown it.

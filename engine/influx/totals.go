@@ -2,7 +2,6 @@ package influx
 
 import (
 	"context"
-	"maps"
 	"slices"
 
 	"github.com/influxdata/influxql"
@@ -70,8 +69,7 @@ func (s *selection) totalBetweenCuts(ctx context.Context, r *read, selector quer
 	}
 	bySeries := how // A series whose points in a window are all outside the range is no rival.
 	bySeries.Optional |= query.First | query.Last
-	bySeries.GroupBy = slices.DeleteFunc(slices.Sorted(maps.Keys(r.declared)), func(name string) bool { return !r.declared[name].HasTag() })
-	bySeries.GroupBy = union(bySeries.GroupBy, how.GroupBy)
+	bySeries.GroupBy = union(r.allTags(), how.GroupBy)
 	for _, selector.Span = range cut.Windows {
 		unsure, err := s.snapshot.Aggregate(ctx, selector, bySeries)
 		if err != nil {

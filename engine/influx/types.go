@@ -84,7 +84,7 @@ func (s schemaTypes) FieldDimensions(*influxql.Measurement) (map[string]influxql
 
 // typeOf returns an error for arithmetic that its types rule out.
 func typeOf(expr influxql.Expr, schema names.Schema) (influxql.DataType, error) {
-	types := influxql.MultiTypeMapper(schemaTypes{schema: schema}, eval.FunctionTypeMapper{}, eval.MathTypeMapper{})
+	types := influxql.MultiTypeMapper(schemaTypes{schema: schema}, callTypes{}, eval.MathTypeMapper{})
 	return (&influxql.TypeValuerEval{TypeMapper: types, Sources: anySource}).EvalType(expr)
 }
 
@@ -214,7 +214,7 @@ func (in *input) typeFor(pooled names.Kinds) influxql.DataType {
 		return influxql.Unknown
 	case isCast(in.field.Type):
 		return in.field.Type
-	case in.function == "count", in.takes == anyValue && own.Has(points.Text):
+	case in.function == "count", in.function == durationIn, in.takes == anyValue && own.Has(points.Text):
 		return influxql.String
 	case accepts(in.takes, widest(own)):
 		return widest(own)

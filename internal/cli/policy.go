@@ -75,13 +75,14 @@ type policyRollup struct {
 	Delay  *time.Duration `placeholder:"DURATION" help:"How long to wait for late data after a window ends."`
 	From   *moment        `placeholder:"TIME" help:"Begin with the window that holds this time. The default is all that the table holds."`
 	Spec   string         `placeholder:"TEXT" help:"What an embedded database's executor is to make, such as SQL."`
+	detailFlags
 	policyChange
 }
 
 func (c *policyRollup) Run(ctx context.Context, s *session) error {
 	request := &api.SetRollupRequest{
 		Id: c.id(), Table: c.Table, Into: c.Into, IfIndex: c.IfIndex, Spec: c.Spec,
-		Window: durationpb.New(c.Window), Delay: optionalDuration(c.Delay),
+		Window: durationpb.New(c.Window), Delay: optionalDuration(c.Delay), Details: c.details(), Forget: c.forgotten(),
 	}
 	if c.From != nil {
 		request.From = timestamppb.New(c.time(*c.From))
@@ -91,6 +92,7 @@ func (c *policyRollup) Run(ctx context.Context, s *session) error {
 		return c.failure(err)
 	}
 	defer noteIdle(ctx, s, "rollup", c.Table, c.Into)
+	defer c.noteUnknownFields(ctx, s, c.Table)
 	return s.showf(saved, "%s rolls up into %s every %s, from index %d.", c.Table, c.Into, formatDuration(c.Window), saved.Index)
 }
 
@@ -240,6 +242,7 @@ func describeRule(p *api.Policy) string {
 	if p.From != nil {
 		rule += ", from " + formatCell(p.From.AsTime())
 	}
+	rule += health.DescribeDetails(p.Details)
 	if p.Spec != "" {
 		rule += fmt.Sprintf(", by %q", p.Spec)
 	}

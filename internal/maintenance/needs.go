@@ -194,7 +194,7 @@ func (c *checker) executeSample(ctx context.Context, view *state.View, job *logp
 		if job.Kind != jobs.Rollup || rollup == nil {
 			return c.Executor.StreamRewrite(ctx, s, model.RewriteTask{Inputs: inputs, Budget: sampleBudget}, s)
 		}
-		task := model.RollupTask{Table: job.Table, Into: rollup.Into, Window: time.Duration(rollup.Window), Spec: rollup.Spec, Span: spans.Of(job), Inputs: inputs, Budget: sampleBudget}
+		task := model.RollupTask{Table: job.Table, Into: rollup.Into, Window: time.Duration(rollup.Window), Spec: rollup.Spec, Details: rollup.FieldDetails(), Span: spans.Of(job), Inputs: inputs, Budget: sampleBudget}
 		return model.Rewritten{}, c.Executor.StreamRollup(ctx, s, task, s)
 	})
 	if ctx.Err() == nil && (s.exceeded.Load() || errors.Is(err, model.ErrTooLarge)) {

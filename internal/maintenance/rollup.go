@@ -50,7 +50,7 @@ func (w *worker) rollupTask(view *state.View, job *logpb.Job, budget model.Budge
 		return model.RollupTask{}, nil, err
 	}
 	task := model.RollupTask{
-		Table: job.Table, Into: r.Into, Window: time.Duration(r.Window), Spec: r.Spec, Span: span, Inputs: inputs,
+		Table: job.Table, Into: r.Into, Window: time.Duration(r.Window), Spec: r.Spec, Details: r.FieldDetails(), Span: span, Inputs: inputs,
 		StripeTag: series.Tag, Stripes: series.Stripes, Budget: budget,
 	}
 	result := &logpb.JobResult{ReadIndex: view.Position().Index, InputIndex: r.InputIndex(span), Inputs: uint64(len(inputs)), Carried: carried}

@@ -178,7 +178,7 @@ func (d *digest) addColumn(c *points.Column) {
 	k, rows, rowBands, cells := d.key, d.rows, d.rowBands, d.cells
 	field := reduce(maphash.Comparable(k.seed, [2]uint64{maphash.String(k.seed, c.Field), uint64(c.Kind)}))
 	values := c.Bits
-	if c.Kind == points.Text {
+	if c.Kind.HasText() {
 		d.entries = points.Resize(d.entries, len(values))
 		for cell := range values {
 			d.entries[cell] = maphash.String(k.seed, c.Texts[cell])

@@ -148,7 +148,7 @@ func (f *fold) Finish(ctx context.Context, objects model.Objects, task model.Rol
 // serves reports whether the sums have the task's windows and series, and can tell its stripes apart.
 func (f *fold) serves(task model.RollupTask) bool {
 	own := f.task
-	if f.parts != f.executor.partsOf(task) { // The level has been raised.
+	if !f.parts.Equal(f.executor.partsOf(task)) { // The level has been raised, or the policy changed.
 		return false
 	}
 	sameStripes := own.StripeTag == task.StripeTag || own.StripeTag == "" && stripesOfTask(task) == tally.AllStripes

@@ -15,6 +15,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -58,7 +59,7 @@ func TestEngineAgreesWithAMapOfPoints(t *testing.T) {
 		w := twin{newFakeNode(), map[point]float64{}}
 		w.Rules.Window = rapid.SampledFrom([]time.Duration{0, 4}).Draw(t, "window")
 		w.Rules.StripeTag = rapid.SampledFrom([]string{"", "a", "b"}).Draw(t, "stripe tag")
-		w.AtLevel = rapid.IntRange(4, 5).Draw(t, "level")
+		w.AtLevel = rapid.SampledFrom([]int{4, 5, 7, 7}).Draw(t, "level")
 		// With little memory, every merge settles and narrows its passes.
 		w.Executor.pileBytes = rapid.SampledFrom([]int64{200, 1500, mostPileBytes}).Draw(t, "memory")
 		t.Repeat(map[string]func(*rapid.T){
@@ -149,13 +150,20 @@ func (w twin) rewrite(t *rapid.T) {
 func (w twin) rollUp(t *rapid.T) {
 	span := model.Span{Min: -8, Max: 7}
 	budget := model.Budget{Memory: rapid.SampledFrom([]int64{0, 0, 20_000}).Draw(t, "memory")} // the latter takes several passes
-	w.MustRollUp(t, model.RollupTask{Table: "raw", Into: "fine", Window: 2, Span: span, Budget: budget})
+	var details model.Details
+	if w.AtLevel >= host.SquaresLevel {
+		details = model.Details{Integral: fieldNames, States: fieldNames, Percentiles: fieldNames}
+	}
+	w.MustRollUp(t, model.RollupTask{Table: "raw", Into: "fine", Window: 2, Span: span, Details: details, Budget: budget})
 	if files := w.FilesOf("fine", span); len(files) > 0 && rapid.Bool().Draw(t, "compact") {
 		w.MustRewrite(t, files)
 	}
 	w.MustRollUp(t, model.RollupTask{Table: "fine", Into: "coarse", Window: 4, Span: span, Budget: budget})
 	w.compare(t, "fine", span, 2)
 	w.compare(t, "coarse", span, 8)
+	if w.AtLevel >= host.SquaresLevel {
+		w.compareDetails(t, anyField.Draw(t, "field"), span)
+	}
 }
 
 func (w twin) check(t *rapid.T) {

@@ -166,7 +166,7 @@ func (e *Executor) partsOf(task model.RollupTask) tally.Parts {
 	if level < host.EndsLevel {
 		return tally.Parts{}
 	}
-	return tally.Parts{EndsOf: task.Window, Squares: level >= host.SquaresLevel}
+	return tally.Parts{EndsOf: task.Window, Squares: level >= host.SquaresLevel, Details: task.Details}
 }
 
 // withMemory gives a task that names no memory a third of the rollups' part.

@@ -23,7 +23,7 @@ func (g *Group) DecodeRows(vectors *points.Vectors) error {
 // DecodeCells adds the columns that have a cell.
 func (g *Group) DecodeCells(vectors *points.Vectors) error {
 	if g.adopted != nil {
-		return g.adopted.Cells(g.adopted.source, vectors, g.wanted, !g.only.NoTexts)
+		return g.adopted.Cells(g.adopted.source, vectors, g.wanted, !g.only.NoTexts || len(g.only.TextsOf) > 0)
 	}
 	decode := g.decode
 	if g.picking != nil {
@@ -157,8 +157,8 @@ func (g *Group) intoColumn(c *points.Column) pageSink {
 		before := len(c.Bits)
 		switch {
 		case p.present == 0:
-		case c.Kind == points.Text:
-			if c.Bits = append(c.Bits, make([]uint64, p.present)...); !g.only.NoTexts {
+		case c.Kind.HasText():
+			if c.Bits = append(c.Bits, make([]uint64, p.present)...); g.only.spells(c.Field, c.Kind) {
 				c.Texts = p.appendTexts(c.Texts)
 			}
 		case g.Wanted != nil && g.picking == nil && !g.Wanted(points.Run{From: uint32(firstRow), To: uint32(firstRow + p.rows)}):

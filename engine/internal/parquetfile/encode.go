@@ -145,7 +145,7 @@ func (e *encoder) field(c *points.Column) {
 	switch {
 	case c == nil:
 		e.texts(nil, nil)
-	case c.Kind == points.Text:
+	case c.Kind.HasText():
 		e.texts(c.Rows, c.Texts)
 	case e.differences(c.Kind):
 		e.deltas(c.Rows, cast[int64](c.Bits))

@@ -13,12 +13,16 @@ type Projection struct {
 	Fields []string
 	// NoCells picks none, and NoTexts leaves out what the Texts say.
 	NoCells, NoTexts bool
+	// TextsOf holds the fields to which NoTexts does not apply. It never applies to details.
+	TextsOf []string
 	// OnlySeries is for a reader that lists the series which have a point. It picks cells only where a row may have none.
 	OnlySeries bool
 	// NoVersions is for a reader that compares no two copies of a point.
 	NoVersions bool
-	// NoSums, NoBounds, NoFirst, NoLast and NoSquares leave out the columns of those parts of summaries. Counts are always read.
-	NoSums, NoBounds, NoFirst, NoLast, NoSquares bool
+	// NoSums, NoBounds, NoFirst and NoLast leave out the columns of those parts of summaries. Counts are always read.
+	NoSums, NoBounds, NoFirst, NoLast bool
+	// Without leaves out the columns of further parts. So does NoSums for all but first and last values.
+	Without []points.Kind
 }
 
 func (p Projection) wants(c column) bool {
@@ -37,12 +41,17 @@ func (p Projection) omits(kind points.Kind) bool {
 		return p.NoFirst
 	case kind.IsLast():
 		return p.NoLast
-	case kind == points.Squares:
-		return p.NoSums || p.NoSquares
+	case slices.Contains(p.Without, kind):
+		return true
 	case isBound(kind):
 		return p.NoSums || p.NoBounds
 	}
 	return p.NoSums && kind > points.Count && kind != points.TextCount && kind != points.IntegerCount
+}
+
+// spells reports whether it wants what the texts of a field's column say.
+func (p Projection) spells(field string, kind points.Kind) bool {
+	return !p.NoTexts || kind.IsDetail() || slices.Contains(p.TextsOf, field)
 }
 
 func isBound(kind points.Kind) bool {

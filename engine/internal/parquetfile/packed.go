@@ -88,7 +88,7 @@ func packCells(vectors *points.Vectors) []string {
 	for _, c := range vectors.Columns {
 		for i, bits := range c.Bits {
 			row := &rows[c.Row(i)]
-			if *row = append(appendCounted(*row, c.Field), byte(c.Kind)); c.Kind == points.Text {
+			if *row = append(appendCounted(*row, c.Field), byte(c.Kind)); c.Kind.HasText() {
 				*row = appendCounted(*row, c.Texts[i])
 			} else {
 				*row = binary.AppendUvarint(*row, bits)
@@ -117,7 +117,7 @@ func (u *unpacker) unpack(row uint32, data []byte) {
 		label, kind := data[:len(data)-len(rest)+1], points.Kind(rest[0])
 		var text []byte
 		var bits uint64
-		if kind == points.Text {
+		if kind.HasText() {
 			text, data = cutCounted(rest[1:])
 		} else {
 			bits, data = cutNumber(rest[1:])
@@ -131,7 +131,7 @@ func (u *unpacker) unpack(row uint32, data []byte) {
 			i, u.columns[string(label)] = len(u.vectors.Columns), len(u.vectors.Columns)
 			u.vectors.AddColumn(string(name), kind)
 		}
-		if c := &u.vectors.Columns[i]; kind == points.Text && !u.only.NoTexts {
+		if c := &u.vectors.Columns[i]; kind.HasText() && u.only.spells(c.Field, kind) {
 			c.AddText(row, string(text))
 		} else {
 			c.Add(row, bits)

@@ -39,14 +39,14 @@ func (g *Group) needsPieces() bool { return g.adopted == nil && g.storedTextByte
 // storedTextBytes returns the size of the strings that are to be decoded.
 func (g *Group) storedTextBytes() (bytes int64) {
 	for _, position := range g.wanted {
-		if !g.only.NoTexts && g.file.columns[position].holdsTexts() {
+		if c := g.file.columns[position]; c.holdsTexts() && g.only.spells(c.Name, c.kind()) {
 			bytes += g.chunks[position].unpacked
 		}
 	}
 	return bytes
 }
 
-func (c column) holdsTexts() bool { return c == cellsColumn || c.Role == fieldRoles[points.Text].name }
+func (c column) holdsTexts() bool { return c == cellsColumn || c.kind().HasText() }
 
 // DecodePiece is DecodeCells, in place of the cells that are there. Those of other rows may be missing.
 func (g *Group) DecodePiece(vectors *points.Vectors, piece points.Run) error {

@@ -104,6 +104,9 @@ var fieldRoles = [...]fieldRole{
 	points.LastBoolean:  {"last_boolean", "_last_boolean", parquet.Int(64)},
 
 	points.Squares: {"squared_deviations", "_squared_deviations", parquet.Leaf(parquet.DoubleType)},
+	points.Area:    {"area", "_area", parquet.Leaf(parquet.ByteArrayType)},
+	points.States:  {"states", "_states", parquet.Leaf(parquet.ByteArrayType)},
+	points.Sketch:  {"sketch", "_sketch", parquet.Leaf(parquet.ByteArrayType)},
 }
 
 // kind returns the kind of a field's column, and zero for any other column.

@@ -39,7 +39,7 @@ func shelfOf(kind points.Kind) int {
 	case kind.IsLast():
 		return 0
 	case kind >= points.Squares:
-		return 4
+		return 4 + int(kind-points.Squares)
 	case kind.IsFirst():
 		return 3
 	case isBound(kind):

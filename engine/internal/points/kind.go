@@ -39,6 +39,10 @@ const (
 	LastBoolean
 	// From level 7 a summary with numbers has the Squares of their Scatter. Unlike the parts above, these do not add up by themselves.
 	Squares
+	// The details that a rollup's policy asks for have bytes in place of a number. Package detail spells them.
+	Area
+	States
+	Sketch
 
 	// Kinds is above every kind.
 	Kinds
@@ -46,6 +50,12 @@ const (
 
 // Summarises reports whether the kind stands for other points. Such cells add up, never replace.
 func (k Kind) Summarises() bool { return k >= Count }
+
+// IsDetail reports whether the kind is one that a rollup keeps only on request.
+func (k Kind) IsDetail() bool { return Area <= k && k <= Sketch }
+
+// HasText reports whether a cell of the kind has a text in place of a number.
+func (k Kind) HasText() bool { return k == Text || k.IsDetail() }
 
 // IsFirst reports whether the kind is a part of a summary's first point.
 func (k Kind) IsFirst() bool { return FirstOffset <= k && k <= FirstBoolean }
@@ -75,7 +85,7 @@ func (k Kind) Ends() []Kind {
 	return nil
 }
 
-// Parts returns the kinds that a summary of this one may be stored as, apart from its Ends and its Squares.
+// Parts returns the kinds that a summary of this one may be stored as, apart from its Ends, its Squares and its details.
 func (k Kind) Parts() []Kind {
 	parts := []Kind{Count, Sum, Min, Max}
 	switch {

@@ -77,7 +77,7 @@ func (c *contest) judge(columns []*Column) {
 				}
 				c.used[row] = true
 			}
-			if column.Rows[kept], column.Bits[kept] = row, column.Bits[i]; column.Kind == Text {
+			if column.Rows[kept], column.Bits[kept] = row, column.Bits[i]; column.Kind.HasText() {
 				column.Texts[kept] = column.Texts[i]
 			}
 			kept++

@@ -89,7 +89,7 @@ func (p *Pile) Add(v *Vectors, runs []Run, version uint64) {
 	var places []uint32 // of each of those rows in the pile, plus one
 	for i := range v.Columns {
 		c := &v.Columns[i]
-		if len(c.Bits) == len(v.Times) && c.Kind != Text {
+		if len(c.Bits) == len(v.Times) && !c.Kind.HasText() {
 			p.column(c.Field, c.Kind).addRuns(first, c.Bits, runs)
 			continue
 		}
@@ -190,9 +190,9 @@ func (p *Pile) addCells(from *Column, within Run, places []uint32, part bool) {
 		if to == nil {
 			to = p.column(from.Field, from.Kind)
 		}
-		if to.push(place-1, from.Bits[i]); from.Kind == Text && part {
+		if to.push(place-1, from.Bits[i]); from.Kind.HasText() && part {
 			p.pushText(to, strings.Clone(from.Texts[i]))
-		} else if from.Kind == Text {
+		} else if from.Kind.HasText() {
 			p.pushText(to, from.Texts[i])
 		}
 	}

@@ -61,3 +61,20 @@ func (p Point) rank(truth float64) float64 {
 		return math.Inf(-1)
 	}
 }
+
+// Number returns the nearest double to a value that is no Text. A Boolean is 0 or 1.
+func (p Point) Number() float64 { return p.rank(1) }
+
+// Identity returns the same for equal values, whatever their times and their kinds of number.
+func (p Point) Identity() Point {
+	switch {
+	case p.Kind == Text:
+		return Point{Kind: Text, Text: p.Text}
+	case p.Kind == Boolean:
+	case p.Number() == 0: // A float has two zeros.
+		return Point{Kind: Float}
+	case math.Abs(p.Number()) < ExactBelow:
+		return Point{Kind: Float, Bits: math.Float64bits(p.Number())}
+	}
+	return Point{Kind: p.Kind, Bits: p.Bits}
+}

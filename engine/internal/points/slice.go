@@ -45,7 +45,7 @@ func (v *Vectors) Slice(r Run) *Vectors {
 				c.Rows[i] -= r.From
 			}
 		}
-		if c.Bits = c.Bits[from:to]; c.Kind == Text {
+		if c.Bits = c.Bits[from:to]; c.Kind.HasText() {
 			c.Texts = c.Texts[from:to]
 		}
 		if from < to {

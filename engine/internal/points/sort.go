@@ -338,7 +338,7 @@ func (s *sorter) arrange(v *Vectors) {
 		} else {
 			cells = s.cellsOf(&c, rows)
 		}
-		if c.Bits = gather(c.Bits, cells); c.Kind == Text {
+		if c.Bits = gather(c.Bits, cells); c.Kind.HasText() {
 			c.Texts = gather(c.Texts, cells)
 		}
 		if len(cells) > 0 {

@@ -32,7 +32,7 @@ type Column struct {
 	Kind  Kind
 	// Rows holds each cell's row, in order. It may be empty if every row has a cell.
 	Rows []uint32
-	// Bits has an element for each cell, which is zero for a Text.
+	// Bits has an element for each cell, which is zero for one that has a text.
 	Bits  []uint64
 	Texts []string
 }

@@ -147,6 +147,12 @@ func (a *aggregate) Add(c *tally.Cells) error {
 		if err := add(lines[slot], c.Kind, c.Times[p.From:p.To], c.Bits[p.From:p.To]); err != nil {
 			return err
 		}
+		if a.Detail == 0 {
+			continue
+		}
+		if err := a.addDetails(lines[slot], c, p); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidewell-grid/keelson/engine/internal/detail"
 	"github.com/tidewell-grid/keelson/engine/internal/planner"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/tally"
@@ -42,6 +43,9 @@ type Aggregation struct {
 	Optional Needs
 	// OptionalIn holds, by field, those of the Needs that are optional for it.
 	OptionalIn map[string]Needs
+	// Detail, if set, is the kind that each row needs too, with its Totals. There must be no Filter. For an area or for
+	// states, GroupBy must keep all series apart.
+	Detail points.Kind
 	// SkipsTexts makes the first and last values those of the points that are no strings. Counts then mean nothing.
 	SkipsTexts bool
 }
@@ -85,6 +89,8 @@ type Row struct {
 	points.Summary
 	Scatter     points.Scatter
 	First, Last Point
+	// Detail is nil unless the aggregation asks for one. It may also be if the row has no point that its kind takes.
+	Detail *detail.Record
 	// old is set if it counts a window that may have rounded its integers, and counted strings as numbers.
 	old bool
 	// showsTexts is set if one such window proves to have done the latter.
@@ -151,6 +157,7 @@ func (s *Snapshot) aggregate(ctx context.Context, selector Selector, how Aggrega
 				return nil, err
 			}
 		}
+		total.settleDetails()
 		lacks := total.lacks(required)
 		if len(lacks) == 0 {
 			if how.onlyLast() {
@@ -238,6 +245,9 @@ func chargedAlready(int64) error { return nil }
 // aggregateShare reads the files again if a series was overwritten, since its points cannot be taken out of the rows.
 func aggregateShare(ctx context.Context, l listed, s shape, share tally.Share) (*aggregate, error) {
 	config := tally.Config{Selection: l.selection, Share: share, Memory: l.memory, Provisional: !l.large}
+	if s.Detail == points.States {
+		config.TextsOf = config.Fields
+	}
 	t := tally.New(config, nil)
 	for spoiled := 0; ; spoiled = len(t.Spoiled()) {
 		result, sources := newAggregate(s, l.held), make([]*tally.Source, len(l.files))

@@ -240,6 +240,7 @@ func (e *execution) rowsOf(ctx context.Context, l listed, how shape) (*aggregate
 	if err != nil {
 		return nil, err
 	}
+	rows.settleDetails()
 	return rows, e.readTexts(ctx, l, rows)
 }
 
@@ -247,6 +248,6 @@ func (e *execution) selection(leg Leg) reading.Selection {
 	selection := e.within(leg.Span)
 	selection.Span.Min = points.WindowStart(leg.Span.Min, leg.Grain) // A window that the leg cuts is seen, and refused.
 	selection.NoSums, selection.NoFirst, selection.NoLast = e.Needs&Sums == 0 && !e.SkipsTexts, e.Needs&First == 0, e.Needs&Last == 0
-	selection.NoSquares = e.Needs&scatter == 0
+	selection.Without = e.unusedParts()
 	return selection
 }

@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -15,9 +16,15 @@ const (
 	noDeviation = "those windows did not record this field's deviation, since they are from before an upgrade or its square is beyond a double"
 )
 
+var noDetail = map[points.Kind]string{
+	points.Area:   "those windows did not record the integral of %.255q, as new ones do after `keelson policy rollup --integral`",
+	points.Sketch: "those windows did not record the percentiles of %.255q, as new ones do after `keelson policy rollup --percentiles`",
+	points.States: "those windows did not record the states of %.255q, as new ones do after `keelson policy rollup --states`, or a series had over 32 values in one window or step",
+}
+
 // lacks returns, in order, the times at which some window did not record what is required of it.
 func (a *aggregate) lacks(how Aggregation) []planner.Lack {
-	if how.Needs&^Sums == 0 {
+	if how.Needs&^Sums == 0 && how.Detail == 0 {
 		return nil
 	}
 	lacks := map[planner.Lack]bool{}
@@ -30,6 +37,9 @@ func (a *aggregate) lacks(how Aggregation) []planner.Lack {
 		}
 		if required&scatter != 0 && !row.Scatter.Covers(&row.Summary) {
 			lacks[planner.Lack{Span: row.step, Cause: noDeviation}] = true
+		}
+		if how.Detail != 0 && !row.Detail.Covers(how.Detail, row.Count, row.Strings()) {
+			lacks[planner.Lack{Span: row.step, Cause: fmt.Sprintf(noDetail[how.Detail], l.field)}] = true
 		}
 	}
 	return slices.SortedFunc(maps.Keys(lacks), func(a, b planner.Lack) int {

@@ -1,10 +1,12 @@
 package query
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"unsafe"
 
+	"github.com/tidewell-grid/keelson/engine/internal/detail"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -19,8 +21,10 @@ type partial struct {
 	// sums has the rows of one line after another. So have the first and the last of ends, if they are needed.
 	sums []rowSums
 	ends [2][]rowEnd
-	// scatters is like ends.
-	scatters []points.Scatter
+	// scatters and details are like ends. The latter do have pointers, and have detailBytes.
+	scatters    []points.Scatter
+	details     []*detail.Record
+	detailBytes int
 	// text has each line's tags and field, followed by the strings of its rows' ends.
 	text  string
 	spans []seriesSpan
@@ -63,6 +67,9 @@ func (a *aggregate) partial() *partial {
 			if a.Needs&scatter != 0 {
 				p.scatters = append(p.scatters, row.Scatter)
 			}
+			if a.Detail != 0 {
+				p.details, p.detailBytes = append(p.details, row.Detail), p.detailBytes+row.Detail.Bytes()
+			}
 			p.lasts = model.Span{Min: min(p.lasts.Min, row.Last.Time), Max: max(p.lasts.Max, row.Last.Time)}
 			for end, point := range [...]*Point{&row.First, &row.Last} {
 				if p.ends[end] != nil {
@@ -91,6 +98,9 @@ func (a *aggregate) include(p *partial, charge func(bytes int64) error) error {
 		for end := next + int(part.rows); next < end; next++ {
 			sums := &p.sums[next]
 			row, err := a.rowOf(l, sums.start)
+			if err == nil && p.details != nil {
+				err = a.mergeDetail(row, p.details[next])
+			}
 			if err == nil && a.memory-paid > mostUnpaid {
 				err, paid = charge(a.memory-paid), a.memory
 			}
@@ -142,7 +152,7 @@ func (a *aggregate) absorb(other *aggregate, charge func(bytes int64) error) err
 func (a *aggregate) absorbRow(l *line, row *Row) error {
 	ends := row.ends(a.Needs)
 	if len(l.rows) == 0 || l.rows[len(l.rows)-1].step.Max < row.step.Min {
-		err := a.addRow(l)
+		err := cmp.Or(a.addRow(l), a.grow(row.Detail.Bytes(), 0, ""))
 		row.First, row.Last, l.rows = ends[0], ends[1], append(l.rows, row)
 		return err
 	}
@@ -154,7 +164,7 @@ func (a *aggregate) absorbRow(l *line, row *Row) error {
 	into.Scatter.Merge(row.Scatter)
 	into.First.KeepFirst(ends[0])
 	into.Last.KeepLast(ends[1])
-	return nil
+	return a.mergeDetail(into, row.Detail)
 }
 
 // joiner finds or makes lines of an aggregate, which must be asked for in order. The aggregate is whole again after end.
@@ -205,7 +215,7 @@ func (e *rowEnd) point(text string) Point {
 }
 
 func (p *partial) size() int64 {
-	return bytesOf(p.lines) + bytesOf(p.sums) + bytesOf(p.scatters) + bytesOf(p.spans) + bytesOf(p.ends[0]) + bytesOf(p.ends[1]) + int64(len(p.text))
+	return bytesOf(p.lines) + bytesOf(p.sums) + bytesOf(p.scatters) + bytesOf(p.spans) + bytesOf(p.ends[0]) + bytesOf(p.ends[1]) + int64(len(p.text)+p.detailBytes)
 }
 
 func bytesOf[T any](values []T) int64 { return int64(cap(values)) * int64(unsafe.Sizeof(values[0])) }

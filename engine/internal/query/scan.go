@@ -89,11 +89,10 @@ func (s *scanner) sumField(counts *points.Column) error {
 			s.segments = append(s.segments, segment{row, from, last + 1})
 		}
 	}
-	s.addField(counts.Field)
 	if s.roundedUntil != 0 && s.Needs&Sums == Sums {
 		s.noteTexts(counts.Field)
 	}
-	return nil
+	return s.addField(counts.Field)
 }
 
 // noteTexts judges each old window by itself. In a sum of many, the others hide what one of them shows.
@@ -136,7 +135,7 @@ func (s *scanner) lineOf(row uint32, field string) *line {
 }
 
 // addField adds all columns of a field to the rows of the segments.
-func (s *scanner) addField(field string) {
+func (s *scanner) addField(field string) (err error) {
 	var firsts, lasts, numbers []*points.Column
 	var squares *points.Column
 	for i := range s.group.Columns {
@@ -146,6 +145,9 @@ func (s *scanner) addField(field string) {
 			firsts = append(firsts, c)
 		case c.Kind.IsLast():
 			lasts = append(lasts, c)
+		case c.Kind == s.Detail:
+			err = s.addWindowDetails(c)
+		case c.Kind.IsDetail():
 		case c.Kind == points.Squares:
 			squares, numbers = c, append(numbers, c)
 		default:
@@ -169,6 +171,7 @@ func (s *scanner) addField(field string) {
 			seg.into.Last.KeepLast(s.endOf(lasts, seg.to-1, points.WindowEnd(s.group.Times[seg.to-1], s.grain)))
 		}
 	}
+	return err
 }
 
 func (s *scanner) addScatters(squares *points.Column, numbers []*points.Column) {

@@ -68,7 +68,7 @@ func (e *execution) slicesOf(ctx context.Context, leg Leg) ([]slice, error) {
 			return []slice{{Leg: leg, files: files, kind: wholeSlice}}, nil
 		}
 		// A query of a few series reads little of each file, and has few viewers to share that with.
-		if leg.Grain > 1 || hasWindows(files) || len(e.Tags) > 0 || e.Filter != nil || !e.cacheable() {
+		if leg.Grain > 1 || hasWindows(files) || len(e.Tags) > 0 || e.Filter != nil || e.Detail != 0 || !e.cacheable() {
 			return e.divide(leg, files), nil
 		}
 		return e.divideRaw(leg, files), nil
@@ -144,8 +144,8 @@ func (e *execution) divide(leg Leg, files []*model.File) (parts []slice) {
 
 // question spells all that a result depends on, but for its span and its files.
 func (e *execution) question(leg Leg, kind sliceKind) []byte {
-	return fmt.Appendf(nil, "%d %q %q %q %q %q %d %d %q %d %t %d %d;", kind, e.Fields, e.Tags, e.MatchKey, e.filterKey(), e.GroupBy,
-		e.Step.Every, e.Step.Offset, e.Step.Location, e.Needs, e.SkipsTexts, leg.Grain, e.state.Lineage(leg.Table).RoundedUntil)
+	return fmt.Appendf(nil, "%d %q %q %q %q %q %d %d %q %d %d %t %d %d;", kind, e.Fields, e.Tags, e.MatchKey, e.filterKey(), e.GroupBy,
+		e.Step.Every, e.Step.Offset, e.Step.Location, e.Needs, e.Detail, e.SkipsTexts, leg.Grain, e.state.Lineage(leg.Table).RoundedUntil)
 }
 
 // filledPart trims a span to its files, which are in order, so that an end of the range beyond them does not change a key.

@@ -46,6 +46,9 @@ type Cells struct {
 	scatters []points.Scatter
 	// offsets is empty unless the cells are the first or last values of summaries.
 	offsets []uint64
+	// details has the bytes of each cell of a detail, and spellings the strings for which the bits of Texts stand, if those are read.
+	details   []string
+	spellings *spellings
 }
 
 // Piece is cells of one slot, in order of time. It excludes To.

@@ -89,7 +89,7 @@ func (t *Tally) settle(ctx context.Context, reader reading.Reader) (err error) {
 				}
 				return c.rank != 0 || p.stateOf(c.slot-p.base()) == spoiled
 			})
-			err = cmp.Or(err, p.total(field, late, nil))
+			err = cmp.Or(err, t.totalIn(p, field, late, nil))
 		}
 		p.doubts = nil
 	}

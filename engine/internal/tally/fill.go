@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/tidewell-grid/keelson/engine/internal/detail"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 )
 
@@ -30,6 +31,16 @@ func (s slotSet) first() int { return bits.TrailingZeros32(uint32(s)) }
 type pageCells struct {
 	slots [points.Kinds]slotSet
 	bits  [points.Kinds][pageSlots]uint64
+	// details has the texts of those kinds.
+	details [len(detail.Kinds)]*detailPage
+}
+
+// cell returns zero for one that is absent.
+func (c *pageCells) cell(kind points.Kind, slot int) uint64 {
+	if c.slots[kind]>>slot&1 == 0 {
+		return 0
+	}
+	return c.bits[kind][slot]
 }
 
 func (c *pageCells) set(kind points.Kind, slot int, bits uint64) {
@@ -161,6 +172,9 @@ func (f *filler) addPage(wanted slotSet, firstRow int) {
 			continue
 		}
 		c := f.column(points.Kind(kind))
+		for left := present; c.Kind.IsDetail() && left != 0; left &= left - 1 {
+			c.Texts = append(c.Texts, f.cells.details[c.Kind-points.Area][left.first()].cell)
+		}
 		if present == wholePage && len(c.Bits) == firstRow {
 			c.Bits = append(c.Bits, f.cells.bits[kind][:]...)
 			continue

@@ -17,6 +17,7 @@ const deviceCells = 16
 // group is a row group whose rows have been shared out among the kept partitions.
 type group struct {
 	*reading.Group
+	tally *Tally
 	// tags has the window too, if the tally has several. lead is the stripe tag, and has no rows if there is none.
 	tags     []groupTag
 	lead     points.Tag
@@ -57,7 +58,7 @@ var groups = sync.Pool{New: func() any { return new(group) }}
 
 func (t *Tally) newGroup(decoded *reading.Group) *group {
 	g := groups.Get().(*group)
-	g.Group, g.lookUp.group = decoded, g
+	g.Group, g.tally, g.lookUp.group = decoded, t, g
 	if g.findLead(t); g.scattered() {
 		regroup(&g.sorted, g.Decoded, g.lead)
 		g.Decoded = &g.sorted
@@ -191,7 +192,7 @@ func (g *group) release() {
 	clear(g.sections)
 	clear(g.offsets)
 	clear(g.absent.numbers)
-	g.Group, g.lead, g.counted, g.current, g.sections = nil, points.Tag{}, nil, Cells{}, g.sections[:0]
+	g.Group, g.tally, g.lead, g.counted, g.current, g.sections = nil, nil, points.Tag{}, nil, Cells{}, g.sections[:0]
 	g.lookUp, g.suspect.groups = lookUp{tags: g.lookUp.tags[:0]}, nil
 	groups.Put(g)
 }
@@ -199,13 +200,23 @@ func (g *group) release() {
 // cells returns a column's within a section, which are valid until the next call.
 func (g *group) cells(s *section, column int) *Cells {
 	c := &g.Columns[column]
-	g.current = Cells{c.Field, c.Kind, g.Times, c.Bits, s.blocks, nil, g.offsets[column]}
-	if len(g.scatters) > 0 && c.Kind == points.Count {
+	g.current = Cells{Field: c.Field, Kind: c.Kind, Times: g.Times, Bits: c.Bits, blocks: s.blocks, offsets: g.offsets[column]}
+	if len(c.Rows) > 0 {
+		g.current.Times, g.current.blocks = g.sparseCells(s, c)
+	}
+	switch {
+	case c.Kind == points.Count && len(g.scatters) > 0:
 		g.current.scatters = g.scatters[column]
+	case c.Kind == points.Text:
+		g.numberTexts(&g.current, c.Texts)
+	case c.Kind.IsDetail():
+		g.current.details = c.Texts
 	}
-	if len(c.Rows) == 0 {
-		return &g.current
-	}
+	return &g.current
+}
+
+// sparseCells returns the times and the blocks of a column that lists its rows.
+func (g *group) sparseCells(s *section, c *points.Column) ([]int64, []block) {
 	g.times, g.sparse = points.Resize(g.times, len(c.Rows)), g.sparse[:0]
 	for blocks, from := s.blocks, c.CellAt(s.blocks[0].from); from < len(c.Rows); {
 		if blocks = skipTo(blocks, c.Rows[from]); len(blocks) == 0 {
@@ -223,8 +234,7 @@ func (g *group) cells(s *section, column int) *Cells {
 		}
 		g.sparse, from = appendPiece(g.sparse, Piece{rows.Slot, uint32(from), uint32(to)}), to
 	}
-	g.current.Times, g.current.blocks = g.times, g.sparse
-	return &g.current
+	return g.times, g.sparse
 }
 
 // skipTo drops the blocks that end before a row. It gallops, so that a sparse column costs by its cells.

@@ -11,7 +11,7 @@ const (
 	pageSlots = 32
 	bookPages = 64
 	// fieldBytes is what a field takes before it has a page.
-	fieldBytes = 160
+	fieldBytes = 288
 )
 
 // pages holds something for the slots of one field. Its memory follows the slots that have the field:

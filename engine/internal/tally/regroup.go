@@ -57,6 +57,9 @@ func regroup(to, from *reading.Decoded, lead points.Tag) {
 		c := &from.Columns[i]
 		if copied := to.AddColumn(c.Field, c.Kind); len(c.Rows) == 0 {
 			copied.Bits = gather(copied.Bits, c.Bits, order)
+			if len(c.Texts) > 0 {
+				copied.Texts = gather(copied.Texts, c.Texts, order)
+			}
 		} else if gatherSparse(copied, c, rows); len(copied.Bits) == 0 {
 			to.Columns = to.Columns[:len(to.Columns)-1]
 		}
@@ -81,5 +84,8 @@ func gatherSparse(to, from *points.Column, rows []uint32) {
 	slices.Sort(cells)
 	for _, cell := range cells {
 		to.Add(uint32(cell>>32), from.Bits[uint32(cell)])
+		if len(from.Texts) > 0 {
+			to.Texts = append(to.Texts, from.Texts[uint32(cell)])
+		}
 	}
 }

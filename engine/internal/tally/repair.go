@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -121,8 +120,7 @@ type repair struct {
 	// held has so many cells that are not yet final.
 	held         map[string][]cell
 	cells, limit int64
-	// scatters has those of the held counts, if the tally keeps Squares.
-	scatters []points.Scatter
+	asides       []aside
 	// Every cell before final has been counted.
 	final int64
 }
@@ -186,11 +184,17 @@ func (r *repair) take(g *group, s *section, column int, version uint64) {
 			}
 			held = append(held, cell{c.Times[i], c.Bits[i], rank, s.base() + p.Slot, c.Kind})
 			if c.scatters != nil {
-				held[len(held)-1].rank, r.scatters = uint64(len(r.scatters)), append(r.scatters, c.scatters[i])
+				r.setAside(&held[len(held)-1], aside{scatter: c.scatters[i]})
+			} else if c.details != nil {
+				r.setAside(&held[len(held)-1], aside{detail: c.details[i]})
 			}
 		}
 	}
 	r.held[c.Field], r.cells = held, r.cells+int64(len(held))
+}
+
+func (r *repair) setAside(c *cell, a aside) {
+	c.rank, r.asides = uint64(len(r.asides)), append(r.asides, a)
 }
 
 // flush counts the held cells that are final, and lets go of them.
@@ -212,7 +216,7 @@ func (r *repair) flush(final func(cell) bool) error {
 				*into = other
 			}
 		})
-		if err := cmp.Or(r.total(field, values, nil), r.total(field, summaries, r.scatters)); err != nil {
+		if err := cmp.Or(r.total(field, values, nil), r.total(field, summaries, r.asides)); err != nil {
 			return err
 		}
 	}
@@ -221,14 +225,14 @@ func (r *repair) flush(final func(cell) bool) error {
 }
 
 func (r *repair) keep(wanted func(cell) bool) {
-	scatters := r.scatters
-	r.cells, r.scatters = 0, nil
+	asides := r.asides
+	r.cells, r.asides = 0, nil
 	for field, held := range r.held {
 		r.held[field] = slices.DeleteFunc(held, func(c cell) bool { return !wanted(c) })
 		r.cells += int64(len(r.held[field]))
 		for i, c := range r.held[field] {
-			if c.kind == points.Count && r.Squares {
-				r.held[field][i].rank, r.scatters = uint64(len(r.scatters)), append(r.scatters, scatters[c.rank])
+			if r.hasAside(c.kind) {
+				r.setAside(&r.held[field][i], asides[c.rank])
 			}
 		}
 	}

@@ -71,6 +71,8 @@ func (p *partition) newResult(tags parquetfile.Schema, names *slotNames) *Result
 		var kinds [points.Kinds]slotSet
 		for number := range field.running.all() {
 			sums.cells(field, number, cells)
+			field.spellDetails(number, cells)
+			field.detailCells(number, cells)
 			for kind, slots := range &cells.slots {
 				kinds[kind] |= slots
 				used[number] |= slots

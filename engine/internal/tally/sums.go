@@ -4,6 +4,7 @@ import (
 	"math"
 	"runtime"
 
+	"github.com/tidewell-grid/keelson/engine/internal/detail"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 )
 
@@ -21,6 +22,9 @@ type fieldSums struct {
 	full pages[[pageSlots]points.Summary]
 	// windows is for the slots that are given summaries.
 	windows pages[[pageSlots]sourceWindows]
+	// details is by kind, and asked has the kinds that are kept of the field's points.
+	details [len(detail.Kinds)]pages[detailPage]
+	asked   []points.Kind
 }
 
 // runningPage has no pointers.
@@ -51,7 +55,10 @@ func (s *Sums) field(name string) *fieldSums {
 		if s.fields == nil {
 			s.fields = map[string]*fieldSums{}
 		}
-		f := new(fieldSums)
+		f := &fieldSums{asked: detail.KindsOf(s.Details, name)}
+		for i := range f.details {
+			f.details[i].bytes = &s.bytes
+		}
 		f.running.bytes, f.full.bytes, f.windows.bytes = &s.bytes, &s.bytes, &s.bytes
 		s.fields[name], s.bytes = f, s.bytes+fieldBytes
 	}
@@ -64,6 +71,9 @@ func (s *Sums) Add(c *Cells) error {
 		return nil
 	}
 	f := s.field(c.Field)
+	if s.addDetails(f, c); c.Kind.IsDetail() {
+		return nil
+	}
 	for blocks := c.blocks; len(blocks) > 0; {
 		count := f.warm(blocks)
 		for b := range byPage(blocks[:count]) {
@@ -208,6 +218,7 @@ func (s *Sums) Forget(slots []uint32) {
 		f.running.reset(slots, func(page *runningPage, i uint32) { page.slots[i], page.firsts[i] = noRunning.slots[i], noFirst })
 		f.full.reset(slots, func(page *[pageSlots]points.Summary, i uint32) { page[i] = points.Summary{} })
 		f.windows.reset(slots, func(page *[pageSlots]sourceWindows, i uint32) { page[i] = noWindows[i] })
+		s.forgetDetails(f, slots)
 	}
 }
 
@@ -217,6 +228,7 @@ func (s *Sums) cells(f *fieldSums, number uint32, c *pageCells) {
 		f.running.peek(number).endCells(f.windows.peek(number), s.EndsOf, c)
 	}
 	f.numberCells(number, c)
+	f.detailCells(number, c)
 	if s.Squares {
 		f.squaresCells(number, c)
 	}

@@ -84,6 +84,8 @@ type Tally struct {
 	// overflowed counts the cells that have been left to a repair, though they were only in doubt.
 	overflowed atomic.Int64
 
+	spellings spellings
+
 	// shedding guards droppedBytes, which is the size of a stripe when some were last dropped.
 	shedding     sync.Mutex
 	droppedBytes int64
@@ -129,12 +131,14 @@ func New(config Config, totals Totals) *Tally {
 
 // NewRollup returns an empty tally whose totals are Sums.
 func NewRollup(config Config) *Tally {
+	config.TextsOf = config.Details.States
 	return newTally(config, func() Totals { return &Sums{Parts: config.Parts} })
 }
 
 func newTally(config Config, newTotals func() Totals) *Tally {
-	config.NoTexts, config.NoVersions = true, true // Any two texts have the same summary, and only a repair ranks copies.
+	config.NoTexts, config.NoVersions = true, true // Any two texts have the same summary but for its states, and only a repair ranks copies.
 	t := &Tally{Config: config, newTotals: newTotals, tags: parquetfile.NewSchema(), fields: map[string]bool{}}
+	t.spellings.numbers = map[string]uint64{}
 	if !t.Striped || t.slotWindow() > 0 || t.Share != (Share{}) {
 		t.Lease = nil
 	}
@@ -277,7 +281,7 @@ func (t *Tally) read(ctx context.Context, reader reading.Reader, request reading
 }
 
 func (t *Tally) size() int64 {
-	bytes := t.nameBytes.Load()
+	bytes := t.nameBytes.Load() + t.spellings.bytes.Load()
 	for p := range t.partitions() {
 		bytes += p.size()
 	}

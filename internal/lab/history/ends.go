@@ -43,7 +43,10 @@ func (p *player) checkEnds(table string, sight meaning.Sight) error {
 		}
 		p.Reached["a rollup shows its first and last values"] = true
 	}
-	return p.checkDeviations(table, within, window)
+	if err := p.checkDeviations(table, within, window); err != nil {
+		return err
+	}
+	return p.checkDetails(table, within, window, sight.Points)
 }
 
 // isOutweighed reports whether a refusal says that a wider rollup has points that the named one lacks. No answer may leave those out.

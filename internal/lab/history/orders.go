@@ -140,8 +140,15 @@ func (p *player) setRollup(w words) error {
 		r.From = w.time(4)
 		request["from"] = p.instant(r.From)
 	}
+	ofPoints := r.Source == raw || p.cluster.replica.View().Lineage(r.Source).Source == ""
+	if ofPoints {
+		p.detailing.addTo(request)
+	}
 	if err := p.order("SetRollup", request); err != nil {
 		return err
+	}
+	if ofPoints {
+		p.detailing.noteAccepted()
 	}
 	return p.model.SetRollup(w[1], r)
 }

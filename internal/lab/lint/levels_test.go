@@ -25,7 +25,7 @@ var mayCompareLevels = []string{
 	"internal/recovery/", "internal/cli/restore.go", "internal/cli/restore_report.go",
 	// Where a command is made.
 	"internal/server/admin/deletes.go", "internal/server/admin/old_data.go", "internal/maintenance/copies.go", "internal/maintenance/worker.go",
-	"internal/maintenance/addition.go", "internal/server/admin/patterns.go",
+	"internal/maintenance/addition.go", "internal/server/admin/patterns.go", "internal/server/admin/policies.go",
 	"internal/cluster/voter/time.go", "internal/server/admin/undo.go", "internal/server/admin/impact.go", "internal/server/admin/backup.go",
 	// Where a file or an object is made.
 	"engine/internal/executor/dense.go", "engine/internal/executor/rollup.go",

@@ -277,7 +277,7 @@ func (s *Folds) begin(view *state.View, r *tables.Tier, wall int64) {
 
 func (s *Folds) start(w *FoldedWindow, work *tables.View, r *tables.Tier, wall int64) {
 	w.tag, w.began = StripeTagOf(work, r.Source), wall
-	w.Fold = s.folding.Begin(model.RollupTask{Table: r.Source, Into: r.Into, Window: time.Duration(r.Window), Spec: r.Spec, Span: w.span, StripeTag: w.tag})
+	w.Fold = s.folding.Begin(model.RollupTask{Table: r.Source, Into: r.Into, Window: time.Duration(r.Window), Spec: r.Spec, Details: r.FieldDetails(), Span: w.span, StripeTag: w.tag})
 }
 
 // StripeTagOf prefers the tag of the table at the foot of a chain, since the files of each rollup above are striped by that.

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/server/health"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -56,7 +58,7 @@ func (s Maintenance) SetRollup(ctx context.Context, req *connect.Request[api.Set
 }
 
 func parseRollup(req *api.SetRollupRequest) (policy *logpb.Policy, err error) {
-	policy = &logpb.Policy{Kind: jobs.Rollup, Into: req.Into, Spec: req.Spec}
+	policy = &logpb.Policy{Kind: jobs.Rollup, Into: req.Into, Spec: req.Spec, Details: parseDetails(req.Details), Forget: parseDetails(req.Forget)}
 	if policy.Window, err = parseDuration("window", req.Window); err == nil && req.Delay != nil {
 		policy.Delay, err = parseDuration("delay", req.Delay)
 	}
@@ -67,9 +69,20 @@ func parseRollup(req *api.SetRollupRequest) (policy *logpb.Policy, err error) {
 	return policy, err
 }
 
+// parseDetails returns nil for none.
+func parseDetails(d *api.Details) *logpb.Details {
+	if proto.Size(d) == 0 {
+		return nil
+	}
+	return &logpb.Details{Integral: d.Integral, States: d.States, Percentiles: d.Percentiles}
+}
+
 // screenRollup refuses a rollup for what the log does not judge: that it would leave rows uncounted, or that no writer can read its table.
 func (s Maintenance) screenRollup(ctx context.Context, view *state.View, order *logpb.Order) error {
 	policy := order.GetSet()
+	if (policy.Details != nil || policy.Forget != nil) && view.Level() < level.Seven {
+		return model.Refuse(model.Precondition, "at level %d a rollup keeps no integral, states or percentiles: run `keelson upgrade finish` first", view.Level())
+	}
 	if err := s.node.CheckSpec(model.SpecChecker.CheckRollupSpec, order.Table, policy.Spec); err != nil {
 		return err
 	}

@@ -81,10 +81,29 @@ func describeRollup(p *logpb.Policy) string {
 	if p.From != nil {
 		text += ", from " + spans.FormatTime(*p.From)
 	}
+	text += DescribeDetails(p.Details)
 	if p.Spec != "" {
 		text += fmt.Sprintf(", spec %q", p.Spec)
 	}
 	return text
+}
+
+// Details is a rollup's, as the log or the API has them.
+type Details interface {
+	GetIntegral() []string
+	GetStates() []string
+	GetPercentiles() []string
+}
+
+// DescribeDetails returns an ending for the description of a rollup.
+func DescribeDetails(d Details) string {
+	describe := func(detail string, fields []string) string {
+		if len(fields) == 0 {
+			return ""
+		}
+		return fmt.Sprintf(", %s of %s", detail, strings.Trim(fmt.Sprintf("%q", fields), "[]"))
+	}
+	return describe("integral", d.GetIntegral()) + describe("states", d.GetStates()) + describe("percentiles", d.GetPercentiles())
 }
 
 func namePolicy(kind jobs.Kind, into string) string {

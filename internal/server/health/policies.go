@@ -60,6 +60,9 @@ func rollupOf(look service.Look, r *tables.Tier, now time.Time) *api.Policy {
 		Window: durationpb.New(time.Duration(r.Window)), Delay: durationpb.New(time.Duration(r.Delay)), Late: durationpb.New(late),
 		Idle: durationpb.New(rollupIdle(work, r, late, now)),
 	}
+	if d := r.Details; d != nil {
+		policy.Details = &api.Details{Integral: d.Integral, States: d.States, Percentiles: d.Percentiles}
+	}
 	if r.From != nil {
 		policy.From = api.TimeOf(*r.From)
 	}

@@ -194,7 +194,7 @@ func (x RowDelete_Cut) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RowDelete_Cut.Descriptor instead.
 func (RowDelete_Cut) EnumDescriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{6, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type PendingUndo_Phase int32
@@ -244,7 +244,7 @@ func (x PendingUndo_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use PendingUndo_Phase.Descriptor instead.
 func (PendingUndo_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{28, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{29, 0}
 }
 
 type JobsCommand struct {
@@ -1331,7 +1331,10 @@ type Policy struct {
 	// From level 7: its table is a pattern, which has no rows. Each new table that matches gets a copy of the policy.
 	Pattern bool `protobuf:"varint,720,opt,name=pattern,proto3" json:"pattern,omitempty"`
 	// From level 7: what a rollup makes, in the executor's own terms. Like the window, it lasts as long as the rows do.
-	Spec          string `protobuf:"bytes,700,opt,name=spec,proto3" json:"spec,omitempty"`
+	Spec string `protobuf:"bytes,700,opt,name=spec,proto3" json:"spec,omitempty"`
+	// From level 7. An order adds its details to those that the rollup has, less the ones to forget. At apply they become all that it keeps.
+	Details       *Details `protobuf:"bytes,10,opt,name=details,proto3" json:"details,omitempty"`
+	Forget        *Details `protobuf:"bytes,11,opt,name=forget,proto3" json:"forget,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1443,6 +1446,81 @@ func (x *Policy) GetSpec() string {
 	return ""
 }
 
+func (x *Policy) GetDetails() *Details {
+	if x != nil {
+		return x.Details
+	}
+	return nil
+}
+
+func (x *Policy) GetForget() *Details {
+	if x != nil {
+		return x.Forget
+	}
+	return nil
+}
+
+// Details is as in package model. It is absent where it would be empty.
+type Details struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Integral      []string               `protobuf:"bytes,1,rep,name=integral,proto3" json:"integral,omitempty"`
+	States        []string               `protobuf:"bytes,2,rep,name=states,proto3" json:"states,omitempty"`
+	Percentiles   []string               `protobuf:"bytes,3,rep,name=percentiles,proto3" json:"percentiles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Details) Reset() {
+	*x = Details{}
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Details) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Details) ProtoMessage() {}
+
+func (x *Details) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Details.ProtoReflect.Descriptor instead.
+func (*Details) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Details) GetIntegral() []string {
+	if x != nil {
+		return x.Integral
+	}
+	return nil
+}
+
+func (x *Details) GetStates() []string {
+	if x != nil {
+		return x.States
+	}
+	return nil
+}
+
+func (x *Details) GetPercentiles() []string {
+	if x != nil {
+		return x.Percentiles
+	}
+	return nil
+}
+
 // RowDelete is a predicate over the files that have not seen its index.
 type RowDelete struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1485,7 +1563,7 @@ type RowDelete struct {
 
 func (x *RowDelete) Reset() {
 	*x = RowDelete{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[6]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1575,7 @@ func (x *RowDelete) String() string {
 func (*RowDelete) ProtoMessage() {}
 
 func (x *RowDelete) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[6]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1588,7 @@ func (x *RowDelete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowDelete.ProtoReflect.Descriptor instead.
 func (*RowDelete) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{6}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RowDelete) GetId() []byte {
@@ -1689,7 +1767,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[7]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1779,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[7]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1792,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{7}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Erasure) GetTable() string {
@@ -1829,7 +1907,7 @@ type DeleteRecord struct {
 
 func (x *DeleteRecord) Reset() {
 	*x = DeleteRecord{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[8]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1919,7 @@ func (x *DeleteRecord) String() string {
 func (*DeleteRecord) ProtoMessage() {}
 
 func (x *DeleteRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[8]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1932,7 @@ func (x *DeleteRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRecord.ProtoReflect.Descriptor instead.
 func (*DeleteRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{8}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DeleteRecord) GetNamed() string {
@@ -1949,7 +2027,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[9]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2039,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[9]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2052,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{9}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Intent) GetTerm() uint64 {
@@ -2048,7 +2126,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[10]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2138,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[10]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2151,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{10}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Job) GetId() []byte {
@@ -2261,7 +2339,7 @@ type JobEnd struct {
 
 func (x *JobEnd) Reset() {
 	*x = JobEnd{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[11]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2351,7 @@ func (x *JobEnd) String() string {
 func (*JobEnd) ProtoMessage() {}
 
 func (x *JobEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[11]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2364,7 @@ func (x *JobEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobEnd.ProtoReflect.Descriptor instead.
 func (*JobEnd) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{11}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *JobEnd) GetId() []byte {
@@ -2395,7 +2473,7 @@ type JobResult struct {
 
 func (x *JobResult) Reset() {
 	*x = JobResult{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[12]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2485,7 @@ func (x *JobResult) String() string {
 func (*JobResult) ProtoMessage() {}
 
 func (x *JobResult) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[12]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2420,7 +2498,7 @@ func (x *JobResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult.ProtoReflect.Descriptor instead.
 func (*JobResult) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{12}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *JobResult) GetReadIndex() uint64 {
@@ -2584,7 +2662,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[13]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2674,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[13]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2687,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{13}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Checkpoint) GetIndex() uint64 {
@@ -2677,7 +2755,7 @@ type Setback struct {
 
 func (x *Setback) Reset() {
 	*x = Setback{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[14]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2689,7 +2767,7 @@ func (x *Setback) String() string {
 func (*Setback) ProtoMessage() {}
 
 func (x *Setback) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[14]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +2780,7 @@ func (x *Setback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setback.ProtoReflect.Descriptor instead.
 func (*Setback) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{14}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Setback) GetJob() *Job {
@@ -2774,7 +2852,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[15]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2786,7 +2864,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[15]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2799,7 +2877,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{15}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Run) GetTable() string {
@@ -2919,7 +2997,7 @@ type LastIntent struct {
 
 func (x *LastIntent) Reset() {
 	*x = LastIntent{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[16]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2931,7 +3009,7 @@ func (x *LastIntent) String() string {
 func (*LastIntent) ProtoMessage() {}
 
 func (x *LastIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[16]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2944,7 +3022,7 @@ func (x *LastIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastIntent.ProtoReflect.Descriptor instead.
 func (*LastIntent) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{16}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LastIntent) GetTerm() uint64 {
@@ -2993,7 +3071,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[17]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3005,7 +3083,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[17]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3018,7 +3096,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{17}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Sweep) GetHeld() bool {
@@ -3146,7 +3224,7 @@ type JobsState struct {
 
 func (x *JobsState) Reset() {
 	*x = JobsState{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[18]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3158,7 +3236,7 @@ func (x *JobsState) String() string {
 func (*JobsState) ProtoMessage() {}
 
 func (x *JobsState) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[18]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3171,7 +3249,7 @@ func (x *JobsState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsState.ProtoReflect.Descriptor instead.
 func (*JobsState) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{18}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *JobsState) GetTables() []*TableState {
@@ -3393,7 +3471,7 @@ type TableChunk struct {
 
 func (x *TableChunk) Reset() {
 	*x = TableChunk{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3405,7 +3483,7 @@ func (x *TableChunk) String() string {
 func (*TableChunk) ProtoMessage() {}
 
 func (x *TableChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3418,7 +3496,7 @@ func (x *TableChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableChunk.ProtoReflect.Descriptor instead.
 func (*TableChunk) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{19}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TableChunk) GetTables() []*TableRecord {
@@ -3477,7 +3555,7 @@ type TableRecord struct {
 
 func (x *TableRecord) Reset() {
 	*x = TableRecord{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[20]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3489,7 +3567,7 @@ func (x *TableRecord) String() string {
 func (*TableRecord) ProtoMessage() {}
 
 func (x *TableRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[20]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3502,7 +3580,7 @@ func (x *TableRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableRecord.ProtoReflect.Descriptor instead.
 func (*TableRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{20}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TableRecord) GetName() string {
@@ -3710,7 +3788,7 @@ type TableSchema struct {
 
 func (x *TableSchema) Reset() {
 	*x = TableSchema{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[21]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3722,7 +3800,7 @@ func (x *TableSchema) String() string {
 func (*TableSchema) ProtoMessage() {}
 
 func (x *TableSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[21]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3735,7 +3813,7 @@ func (x *TableSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableSchema.ProtoReflect.Descriptor instead.
 func (*TableSchema) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{21}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TableSchema) GetColumns() []byte {
@@ -3794,7 +3872,7 @@ type StandingDelete struct {
 
 func (x *StandingDelete) Reset() {
 	*x = StandingDelete{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[22]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3806,7 +3884,7 @@ func (x *StandingDelete) String() string {
 func (*StandingDelete) ProtoMessage() {}
 
 func (x *StandingDelete) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[22]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3819,7 +3897,7 @@ func (x *StandingDelete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingDelete.ProtoReflect.Descriptor instead.
 func (*StandingDelete) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{22}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StandingDelete) GetTable() string {
@@ -3862,7 +3940,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[23]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3874,7 +3952,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[23]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3887,7 +3965,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{23}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Reservation) GetInto() string {
@@ -3943,7 +4021,7 @@ type RollupRecord struct {
 
 func (x *RollupRecord) Reset() {
 	*x = RollupRecord{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[24]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3955,7 +4033,7 @@ func (x *RollupRecord) String() string {
 func (*RollupRecord) ProtoMessage() {}
 
 func (x *RollupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[24]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3968,7 +4046,7 @@ func (x *RollupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollupRecord.ProtoReflect.Descriptor instead.
 func (*RollupRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{24}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RollupRecord) GetPolicy() *Policy {
@@ -4107,7 +4185,7 @@ type Stretch struct {
 
 func (x *Stretch) Reset() {
 	*x = Stretch{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[25]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4119,7 +4197,7 @@ func (x *Stretch) String() string {
 func (*Stretch) ProtoMessage() {}
 
 func (x *Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[25]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4132,7 +4210,7 @@ func (x *Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
 func (*Stretch) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{25}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Stretch) GetMinTime() int64 {
@@ -4210,7 +4288,7 @@ type TableState struct {
 
 func (x *TableState) Reset() {
 	*x = TableState{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[26]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4222,7 +4300,7 @@ func (x *TableState) String() string {
 func (*TableState) ProtoMessage() {}
 
 func (x *TableState) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[26]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4235,7 +4313,7 @@ func (x *TableState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableState.ProtoReflect.Descriptor instead.
 func (*TableState) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{26}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TableState) GetName() string {
@@ -4330,7 +4408,7 @@ type UndoStep struct {
 
 func (x *UndoStep) Reset() {
 	*x = UndoStep{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[27]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4342,7 +4420,7 @@ func (x *UndoStep) String() string {
 func (*UndoStep) ProtoMessage() {}
 
 func (x *UndoStep) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[27]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4355,7 +4433,7 @@ func (x *UndoStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoStep.ProtoReflect.Descriptor instead.
 func (*UndoStep) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{27}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *UndoStep) GetUndo() uint64 {
@@ -4523,7 +4601,7 @@ type PendingUndo struct {
 
 func (x *PendingUndo) Reset() {
 	*x = PendingUndo{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[28]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4535,7 +4613,7 @@ func (x *PendingUndo) String() string {
 func (*PendingUndo) ProtoMessage() {}
 
 func (x *PendingUndo) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[28]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4548,7 +4626,7 @@ func (x *PendingUndo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingUndo.ProtoReflect.Descriptor instead.
 func (*PendingUndo) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{28}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PendingUndo) GetIndex() uint64 {
@@ -4645,7 +4723,7 @@ type Undone struct {
 
 func (x *Undone) Reset() {
 	*x = Undone{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4657,7 +4735,7 @@ func (x *Undone) String() string {
 func (*Undone) ProtoMessage() {}
 
 func (x *Undone) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4670,7 +4748,7 @@ func (x *Undone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undone.ProtoReflect.Descriptor instead.
 func (*Undone) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{29}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Undone) GetId() []byte {
@@ -4726,7 +4804,7 @@ type JobsCommand_Copy struct {
 
 func (x *JobsCommand_Copy) Reset() {
 	*x = JobsCommand_Copy{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4738,7 +4816,7 @@ func (x *JobsCommand_Copy) String() string {
 func (*JobsCommand_Copy) ProtoMessage() {}
 
 func (x *JobsCommand_Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4783,7 +4861,7 @@ type JobsCommand_Note struct {
 
 func (x *JobsCommand_Note) Reset() {
 	*x = JobsCommand_Note{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4795,7 +4873,7 @@ func (x *JobsCommand_Note) String() string {
 func (*JobsCommand_Note) ProtoMessage() {}
 
 func (x *JobsCommand_Note) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4849,7 +4927,7 @@ type JobsCommand_Ends struct {
 
 func (x *JobsCommand_Ends) Reset() {
 	*x = JobsCommand_Ends{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4861,7 +4939,7 @@ func (x *JobsCommand_Ends) String() string {
 func (*JobsCommand_Ends) ProtoMessage() {}
 
 func (x *JobsCommand_Ends) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4895,7 +4973,7 @@ type JobsCommand_Halt struct {
 
 func (x *JobsCommand_Halt) Reset() {
 	*x = JobsCommand_Halt{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4907,7 +4985,7 @@ func (x *JobsCommand_Halt) String() string {
 func (*JobsCommand_Halt) ProtoMessage() {}
 
 func (x *JobsCommand_Halt) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4948,7 +5026,7 @@ type Revocable_Obstacle struct {
 
 func (x *Revocable_Obstacle) Reset() {
 	*x = Revocable_Obstacle{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4960,7 +5038,7 @@ func (x *Revocable_Obstacle) String() string {
 func (*Revocable_Obstacle) ProtoMessage() {}
 
 func (x *Revocable_Obstacle) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5000,7 +5078,7 @@ type RowDelete_Tag struct {
 
 func (x *RowDelete_Tag) Reset() {
 	*x = RowDelete_Tag{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5012,7 +5090,7 @@ func (x *RowDelete_Tag) String() string {
 func (*RowDelete_Tag) ProtoMessage() {}
 
 func (x *RowDelete_Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5025,7 +5103,7 @@ func (x *RowDelete_Tag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowDelete_Tag.ProtoReflect.Descriptor instead.
 func (*RowDelete_Tag) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{6, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *RowDelete_Tag) GetName() string {
@@ -5060,7 +5138,7 @@ type Erasure_Part struct {
 
 func (x *Erasure_Part) Reset() {
 	*x = Erasure_Part{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[36]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5072,7 +5150,7 @@ func (x *Erasure_Part) String() string {
 func (*Erasure_Part) ProtoMessage() {}
 
 func (x *Erasure_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[36]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5085,7 +5163,7 @@ func (x *Erasure_Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure_Part.ProtoReflect.Descriptor instead.
 func (*Erasure_Part) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{7, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *Erasure_Part) GetTable() string {
@@ -5150,7 +5228,7 @@ type DeleteRecord_Rollup struct {
 
 func (x *DeleteRecord_Rollup) Reset() {
 	*x = DeleteRecord_Rollup{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[37]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5162,7 +5240,7 @@ func (x *DeleteRecord_Rollup) String() string {
 func (*DeleteRecord_Rollup) ProtoMessage() {}
 
 func (x *DeleteRecord_Rollup) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[37]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5175,7 +5253,7 @@ func (x *DeleteRecord_Rollup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRecord_Rollup.ProtoReflect.Descriptor instead.
 func (*DeleteRecord_Rollup) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{8, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *DeleteRecord_Rollup) GetTable() string {
@@ -5209,7 +5287,7 @@ type JobResult_Windows struct {
 
 func (x *JobResult_Windows) Reset() {
 	*x = JobResult_Windows{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[38]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5221,7 +5299,7 @@ func (x *JobResult_Windows) String() string {
 func (*JobResult_Windows) ProtoMessage() {}
 
 func (x *JobResult_Windows) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[38]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5234,7 +5312,7 @@ func (x *JobResult_Windows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult_Windows.ProtoReflect.Descriptor instead.
 func (*JobResult_Windows) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{12, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *JobResult_Windows) GetMinTime() int64 {
@@ -5261,7 +5339,7 @@ type JobResult_Removal struct {
 
 func (x *JobResult_Removal) Reset() {
 	*x = JobResult_Removal{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[39]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5273,7 +5351,7 @@ func (x *JobResult_Removal) String() string {
 func (*JobResult_Removal) ProtoMessage() {}
 
 func (x *JobResult_Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[39]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5286,7 +5364,7 @@ func (x *JobResult_Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult_Removal.ProtoReflect.Descriptor instead.
 func (*JobResult_Removal) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{12, 1}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{13, 1}
 }
 
 func (x *JobResult_Removal) GetDelete() uint64 {
@@ -5315,7 +5393,7 @@ type JobResult_Pass struct {
 
 func (x *JobResult_Pass) Reset() {
 	*x = JobResult_Pass{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[40]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5327,7 +5405,7 @@ func (x *JobResult_Pass) String() string {
 func (*JobResult_Pass) ProtoMessage() {}
 
 func (x *JobResult_Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[40]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5340,7 +5418,7 @@ func (x *JobResult_Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult_Pass.ProtoReflect.Descriptor instead.
 func (*JobResult_Pass) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{12, 2}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{13, 2}
 }
 
 func (x *JobResult_Pass) GetDelete() uint64 {
@@ -5368,7 +5446,7 @@ type JobResult_Input struct {
 
 func (x *JobResult_Input) Reset() {
 	*x = JobResult_Input{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[41]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5380,7 +5458,7 @@ func (x *JobResult_Input) String() string {
 func (*JobResult_Input) ProtoMessage() {}
 
 func (x *JobResult_Input) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[41]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5393,7 +5471,7 @@ func (x *JobResult_Input) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult_Input.ProtoReflect.Descriptor instead.
 func (*JobResult_Input) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{12, 3}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{13, 3}
 }
 
 func (x *JobResult_Input) GetId() []byte {
@@ -5435,7 +5513,7 @@ type JobResult_Output struct {
 
 func (x *JobResult_Output) Reset() {
 	*x = JobResult_Output{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[42]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5447,7 +5525,7 @@ func (x *JobResult_Output) String() string {
 func (*JobResult_Output) ProtoMessage() {}
 
 func (x *JobResult_Output) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[42]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5460,7 +5538,7 @@ func (x *JobResult_Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult_Output.ProtoReflect.Descriptor instead.
 func (*JobResult_Output) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{12, 4}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{13, 4}
 }
 
 func (x *JobResult_Output) GetKey() string {
@@ -5537,7 +5615,7 @@ type Sweep_Pass struct {
 
 func (x *Sweep_Pass) Reset() {
 	*x = Sweep_Pass{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[43]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5549,7 +5627,7 @@ func (x *Sweep_Pass) String() string {
 func (*Sweep_Pass) ProtoMessage() {}
 
 func (x *Sweep_Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[43]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5562,7 +5640,7 @@ func (x *Sweep_Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep_Pass.ProtoReflect.Descriptor instead.
 func (*Sweep_Pass) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{17, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *Sweep_Pass) GetHorizon() int64 {
@@ -5589,7 +5667,7 @@ type JobsState_Queue struct {
 
 func (x *JobsState_Queue) Reset() {
 	*x = JobsState_Queue{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[44]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5601,7 +5679,7 @@ func (x *JobsState_Queue) String() string {
 func (*JobsState_Queue) ProtoMessage() {}
 
 func (x *JobsState_Queue) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[44]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5614,7 +5692,7 @@ func (x *JobsState_Queue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsState_Queue.ProtoReflect.Descriptor instead.
 func (*JobsState_Queue) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{18, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *JobsState_Queue) GetFirst() uint64 {
@@ -5641,7 +5719,7 @@ type UndoStep_Extend struct {
 
 func (x *UndoStep_Extend) Reset() {
 	*x = UndoStep_Extend{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[45]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5653,7 +5731,7 @@ func (x *UndoStep_Extend) String() string {
 func (*UndoStep_Extend) ProtoMessage() {}
 
 func (x *UndoStep_Extend) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[45]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5666,7 +5744,7 @@ func (x *UndoStep_Extend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoStep_Extend.ProtoReflect.Descriptor instead.
 func (*UndoStep_Extend) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{27, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{28, 0}
 }
 
 func (x *UndoStep_Extend) GetOrders() []uint64 {
@@ -5685,7 +5763,7 @@ type UndoStep_Freeze struct {
 
 func (x *UndoStep_Freeze) Reset() {
 	*x = UndoStep_Freeze{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[46]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5697,7 +5775,7 @@ func (x *UndoStep_Freeze) String() string {
 func (*UndoStep_Freeze) ProtoMessage() {}
 
 func (x *UndoStep_Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[46]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5710,7 +5788,7 @@ func (x *UndoStep_Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoStep_Freeze.ProtoReflect.Descriptor instead.
 func (*UndoStep_Freeze) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{27, 1}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{28, 1}
 }
 
 func (x *UndoStep_Freeze) GetTables() []string {
@@ -5732,7 +5810,7 @@ type UndoStep_Stage struct {
 
 func (x *UndoStep_Stage) Reset() {
 	*x = UndoStep_Stage{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[47]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5744,7 +5822,7 @@ func (x *UndoStep_Stage) String() string {
 func (*UndoStep_Stage) ProtoMessage() {}
 
 func (x *UndoStep_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[47]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5757,7 +5835,7 @@ func (x *UndoStep_Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoStep_Stage.ProtoReflect.Descriptor instead.
 func (*UndoStep_Stage) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{27, 2}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{28, 2}
 }
 
 func (x *UndoStep_Stage) GetFiles() []byte {
@@ -5793,7 +5871,7 @@ type UndoStep_Switch struct {
 
 func (x *UndoStep_Switch) Reset() {
 	*x = UndoStep_Switch{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[48]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5805,7 +5883,7 @@ func (x *UndoStep_Switch) String() string {
 func (*UndoStep_Switch) ProtoMessage() {}
 
 func (x *UndoStep_Switch) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[48]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5818,7 +5896,7 @@ func (x *UndoStep_Switch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoStep_Switch.ProtoReflect.Descriptor instead.
 func (*UndoStep_Switch) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{27, 3}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{28, 3}
 }
 
 func (x *UndoStep_Switch) GetFirst() uint64 {
@@ -5885,7 +5963,7 @@ type Undone_Table struct {
 
 func (x *Undone_Table) Reset() {
 	*x = Undone_Table{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[49]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5897,7 +5975,7 @@ func (x *Undone_Table) String() string {
 func (*Undone_Table) ProtoMessage() {}
 
 func (x *Undone_Table) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[49]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5910,7 +5988,7 @@ func (x *Undone_Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undone_Table.ProtoReflect.Descriptor instead.
 func (*Undone_Table) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{29, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *Undone_Table) GetName() string {
@@ -5966,7 +6044,7 @@ type Undone_Files struct {
 
 func (x *Undone_Files) Reset() {
 	*x = Undone_Files{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[50]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5978,7 +6056,7 @@ func (x *Undone_Files) String() string {
 func (*Undone_Files) ProtoMessage() {}
 
 func (x *Undone_Files) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[50]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5991,7 +6069,7 @@ func (x *Undone_Files) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undone_Files.ProtoReflect.Descriptor instead.
 func (*Undone_Files) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{29, 1}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{30, 1}
 }
 
 func (x *Undone_Files) GetFiles() uint64 {
@@ -6028,7 +6106,7 @@ type Undone_Write struct {
 
 func (x *Undone_Write) Reset() {
 	*x = Undone_Write{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[51]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6040,7 +6118,7 @@ func (x *Undone_Write) String() string {
 func (*Undone_Write) ProtoMessage() {}
 
 func (x *Undone_Write) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[51]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6053,7 +6131,7 @@ func (x *Undone_Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undone_Write.ProtoReflect.Descriptor instead.
 func (*Undone_Write) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{29, 2}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{30, 2}
 }
 
 func (x *Undone_Write) GetIndex() uint64 {
@@ -6193,7 +6271,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\bmax_time\x18\x02 \x01(\x03R\amaxTime\"6\n" +
 	"\bStriping\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\tR\x03tag\x12\x18\n" +
-	"\astripes\x18\x02 \x01(\x06R\astripes\"\x9b\x02\n" +
+	"\astripes\x18\x02 \x01(\x06R\astripes\"\xff\x02\n" +
 	"\x06Policy\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.keelson.log.v1.JobKindR\x04kind\x12\x12\n" +
 	"\x04keep\x18\x02 \x01(\x03R\x04keep\x12\x12\n" +
@@ -6205,8 +6283,15 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x06paused\x18\b \x01(\bR\x06paused\x12\x17\n" +
 	"\x04from\x18\t \x01(\x03H\x00R\x04from\x88\x01\x01\x12\x19\n" +
 	"\apattern\x18\xd0\x05 \x01(\bR\apattern\x12\x13\n" +
-	"\x04spec\x18\xbc\x05 \x01(\tR\x04specB\a\n" +
-	"\x05_from\"\xca\x05\n" +
+	"\x04spec\x18\xbc\x05 \x01(\tR\x04spec\x121\n" +
+	"\adetails\x18\n" +
+	" \x01(\v2\x17.keelson.log.v1.DetailsR\adetails\x12/\n" +
+	"\x06forget\x18\v \x01(\v2\x17.keelson.log.v1.DetailsR\x06forgetB\a\n" +
+	"\x05_from\"_\n" +
+	"\aDetails\x12\x1a\n" +
+	"\bintegral\x18\x01 \x03(\tR\bintegral\x12\x16\n" +
+	"\x06states\x18\x02 \x03(\tR\x06states\x12 \n" +
+	"\vpercentiles\x18\x03 \x03(\tR\vpercentiles\"\xca\x05\n" +
 	"\tRowDelete\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x19\n" +
 	"\bmin_time\x18\x02 \x01(\x03R\aminTime\x12\x19\n" +
@@ -6658,7 +6743,7 @@ func file_keelson_log_v1_jobs_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_log_v1_jobs_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_keelson_log_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_keelson_log_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_keelson_log_v1_jobs_proto_goTypes = []any{
 	(JobKind)(0),                // 0: keelson.log.v1.JobKind
 	(Revocable_Kind)(0),         // 1: keelson.log.v1.Revocable.Kind
@@ -6670,195 +6755,198 @@ var file_keelson_log_v1_jobs_proto_goTypes = []any{
 	(*Span)(nil),                // 7: keelson.log.v1.Span
 	(*Striping)(nil),            // 8: keelson.log.v1.Striping
 	(*Policy)(nil),              // 9: keelson.log.v1.Policy
-	(*RowDelete)(nil),           // 10: keelson.log.v1.RowDelete
-	(*Erasure)(nil),             // 11: keelson.log.v1.Erasure
-	(*DeleteRecord)(nil),        // 12: keelson.log.v1.DeleteRecord
-	(*Intent)(nil),              // 13: keelson.log.v1.Intent
-	(*Job)(nil),                 // 14: keelson.log.v1.Job
-	(*JobEnd)(nil),              // 15: keelson.log.v1.JobEnd
-	(*JobResult)(nil),           // 16: keelson.log.v1.JobResult
-	(*Checkpoint)(nil),          // 17: keelson.log.v1.Checkpoint
-	(*Setback)(nil),             // 18: keelson.log.v1.Setback
-	(*Run)(nil),                 // 19: keelson.log.v1.Run
-	(*LastIntent)(nil),          // 20: keelson.log.v1.LastIntent
-	(*Sweep)(nil),               // 21: keelson.log.v1.Sweep
-	(*JobsState)(nil),           // 22: keelson.log.v1.JobsState
-	(*TableChunk)(nil),          // 23: keelson.log.v1.TableChunk
-	(*TableRecord)(nil),         // 24: keelson.log.v1.TableRecord
-	(*TableSchema)(nil),         // 25: keelson.log.v1.TableSchema
-	(*StandingDelete)(nil),      // 26: keelson.log.v1.StandingDelete
-	(*Reservation)(nil),         // 27: keelson.log.v1.Reservation
-	(*RollupRecord)(nil),        // 28: keelson.log.v1.RollupRecord
-	(*Stretch)(nil),             // 29: keelson.log.v1.Stretch
-	(*TableState)(nil),          // 30: keelson.log.v1.TableState
-	(*UndoStep)(nil),            // 31: keelson.log.v1.UndoStep
-	(*PendingUndo)(nil),         // 32: keelson.log.v1.PendingUndo
-	(*Undone)(nil),              // 33: keelson.log.v1.Undone
-	(*JobsCommand_Copy)(nil),    // 34: keelson.log.v1.JobsCommand.Copy
-	(*JobsCommand_Note)(nil),    // 35: keelson.log.v1.JobsCommand.Note
-	(*JobsCommand_Ends)(nil),    // 36: keelson.log.v1.JobsCommand.Ends
-	(*JobsCommand_Halt)(nil),    // 37: keelson.log.v1.JobsCommand.Halt
-	(*Revocable_Obstacle)(nil),  // 38: keelson.log.v1.Revocable.Obstacle
-	(*RowDelete_Tag)(nil),       // 39: keelson.log.v1.RowDelete.Tag
-	(*Erasure_Part)(nil),        // 40: keelson.log.v1.Erasure.Part
-	(*DeleteRecord_Rollup)(nil), // 41: keelson.log.v1.DeleteRecord.Rollup
-	(*JobResult_Windows)(nil),   // 42: keelson.log.v1.JobResult.Windows
-	(*JobResult_Removal)(nil),   // 43: keelson.log.v1.JobResult.Removal
-	(*JobResult_Pass)(nil),      // 44: keelson.log.v1.JobResult.Pass
-	(*JobResult_Input)(nil),     // 45: keelson.log.v1.JobResult.Input
-	(*JobResult_Output)(nil),    // 46: keelson.log.v1.JobResult.Output
-	(*Sweep_Pass)(nil),          // 47: keelson.log.v1.Sweep.Pass
-	(*JobsState_Queue)(nil),     // 48: keelson.log.v1.JobsState.Queue
-	(*UndoStep_Extend)(nil),     // 49: keelson.log.v1.UndoStep.Extend
-	(*UndoStep_Freeze)(nil),     // 50: keelson.log.v1.UndoStep.Freeze
-	(*UndoStep_Stage)(nil),      // 51: keelson.log.v1.UndoStep.Stage
-	(*UndoStep_Switch)(nil),     // 52: keelson.log.v1.UndoStep.Switch
-	(*Undone_Table)(nil),        // 53: keelson.log.v1.Undone.Table
-	(*Undone_Files)(nil),        // 54: keelson.log.v1.Undone.Files
-	(*Undone_Write)(nil),        // 55: keelson.log.v1.Undone.Write
-	(*Hold)(nil),                // 56: keelson.log.v1.Hold
-	(*SweptPrefix)(nil),         // 57: keelson.log.v1.SweptPrefix
-	(*Priority)(nil),            // 58: keelson.log.v1.Priority
-	(*Standby)(nil),             // 59: keelson.log.v1.Standby
-	(*Collection)(nil),          // 60: keelson.log.v1.Collection
-	(*Requeued)(nil),            // 61: keelson.log.v1.Requeued
-	(*Adoptions)(nil),           // 62: keelson.log.v1.Adoptions
-	(*Revocation)(nil),          // 63: keelson.log.v1.Revocation
-	(*OriginalsCheck)(nil),      // 64: keelson.log.v1.OriginalsCheck
+	(*Details)(nil),             // 10: keelson.log.v1.Details
+	(*RowDelete)(nil),           // 11: keelson.log.v1.RowDelete
+	(*Erasure)(nil),             // 12: keelson.log.v1.Erasure
+	(*DeleteRecord)(nil),        // 13: keelson.log.v1.DeleteRecord
+	(*Intent)(nil),              // 14: keelson.log.v1.Intent
+	(*Job)(nil),                 // 15: keelson.log.v1.Job
+	(*JobEnd)(nil),              // 16: keelson.log.v1.JobEnd
+	(*JobResult)(nil),           // 17: keelson.log.v1.JobResult
+	(*Checkpoint)(nil),          // 18: keelson.log.v1.Checkpoint
+	(*Setback)(nil),             // 19: keelson.log.v1.Setback
+	(*Run)(nil),                 // 20: keelson.log.v1.Run
+	(*LastIntent)(nil),          // 21: keelson.log.v1.LastIntent
+	(*Sweep)(nil),               // 22: keelson.log.v1.Sweep
+	(*JobsState)(nil),           // 23: keelson.log.v1.JobsState
+	(*TableChunk)(nil),          // 24: keelson.log.v1.TableChunk
+	(*TableRecord)(nil),         // 25: keelson.log.v1.TableRecord
+	(*TableSchema)(nil),         // 26: keelson.log.v1.TableSchema
+	(*StandingDelete)(nil),      // 27: keelson.log.v1.StandingDelete
+	(*Reservation)(nil),         // 28: keelson.log.v1.Reservation
+	(*RollupRecord)(nil),        // 29: keelson.log.v1.RollupRecord
+	(*Stretch)(nil),             // 30: keelson.log.v1.Stretch
+	(*TableState)(nil),          // 31: keelson.log.v1.TableState
+	(*UndoStep)(nil),            // 32: keelson.log.v1.UndoStep
+	(*PendingUndo)(nil),         // 33: keelson.log.v1.PendingUndo
+	(*Undone)(nil),              // 34: keelson.log.v1.Undone
+	(*JobsCommand_Copy)(nil),    // 35: keelson.log.v1.JobsCommand.Copy
+	(*JobsCommand_Note)(nil),    // 36: keelson.log.v1.JobsCommand.Note
+	(*JobsCommand_Ends)(nil),    // 37: keelson.log.v1.JobsCommand.Ends
+	(*JobsCommand_Halt)(nil),    // 38: keelson.log.v1.JobsCommand.Halt
+	(*Revocable_Obstacle)(nil),  // 39: keelson.log.v1.Revocable.Obstacle
+	(*RowDelete_Tag)(nil),       // 40: keelson.log.v1.RowDelete.Tag
+	(*Erasure_Part)(nil),        // 41: keelson.log.v1.Erasure.Part
+	(*DeleteRecord_Rollup)(nil), // 42: keelson.log.v1.DeleteRecord.Rollup
+	(*JobResult_Windows)(nil),   // 43: keelson.log.v1.JobResult.Windows
+	(*JobResult_Removal)(nil),   // 44: keelson.log.v1.JobResult.Removal
+	(*JobResult_Pass)(nil),      // 45: keelson.log.v1.JobResult.Pass
+	(*JobResult_Input)(nil),     // 46: keelson.log.v1.JobResult.Input
+	(*JobResult_Output)(nil),    // 47: keelson.log.v1.JobResult.Output
+	(*Sweep_Pass)(nil),          // 48: keelson.log.v1.Sweep.Pass
+	(*JobsState_Queue)(nil),     // 49: keelson.log.v1.JobsState.Queue
+	(*UndoStep_Extend)(nil),     // 50: keelson.log.v1.UndoStep.Extend
+	(*UndoStep_Freeze)(nil),     // 51: keelson.log.v1.UndoStep.Freeze
+	(*UndoStep_Stage)(nil),      // 52: keelson.log.v1.UndoStep.Stage
+	(*UndoStep_Switch)(nil),     // 53: keelson.log.v1.UndoStep.Switch
+	(*Undone_Table)(nil),        // 54: keelson.log.v1.Undone.Table
+	(*Undone_Files)(nil),        // 55: keelson.log.v1.Undone.Files
+	(*Undone_Write)(nil),        // 56: keelson.log.v1.Undone.Write
+	(*Hold)(nil),                // 57: keelson.log.v1.Hold
+	(*SweptPrefix)(nil),         // 58: keelson.log.v1.SweptPrefix
+	(*Priority)(nil),            // 59: keelson.log.v1.Priority
+	(*Standby)(nil),             // 60: keelson.log.v1.Standby
+	(*Collection)(nil),          // 61: keelson.log.v1.Collection
+	(*Requeued)(nil),            // 62: keelson.log.v1.Requeued
+	(*Adoptions)(nil),           // 63: keelson.log.v1.Adoptions
+	(*Revocation)(nil),          // 64: keelson.log.v1.Revocation
+	(*OriginalsCheck)(nil),      // 65: keelson.log.v1.OriginalsCheck
 }
 var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	5,   // 0: keelson.log.v1.JobsCommand.order:type_name -> keelson.log.v1.Order
-	13,  // 1: keelson.log.v1.JobsCommand.intent:type_name -> keelson.log.v1.Intent
-	14,  // 2: keelson.log.v1.JobsCommand.claim:type_name -> keelson.log.v1.Job
-	15,  // 3: keelson.log.v1.JobsCommand.end:type_name -> keelson.log.v1.JobEnd
-	37,  // 4: keelson.log.v1.JobsCommand.halt:type_name -> keelson.log.v1.JobsCommand.Halt
-	36,  // 5: keelson.log.v1.JobsCommand.ends:type_name -> keelson.log.v1.JobsCommand.Ends
-	35,  // 6: keelson.log.v1.JobsCommand.note:type_name -> keelson.log.v1.JobsCommand.Note
-	31,  // 7: keelson.log.v1.JobsCommand.undo:type_name -> keelson.log.v1.UndoStep
-	34,  // 8: keelson.log.v1.JobsCommand.copy:type_name -> keelson.log.v1.JobsCommand.Copy
+	14,  // 1: keelson.log.v1.JobsCommand.intent:type_name -> keelson.log.v1.Intent
+	15,  // 2: keelson.log.v1.JobsCommand.claim:type_name -> keelson.log.v1.Job
+	16,  // 3: keelson.log.v1.JobsCommand.end:type_name -> keelson.log.v1.JobEnd
+	38,  // 4: keelson.log.v1.JobsCommand.halt:type_name -> keelson.log.v1.JobsCommand.Halt
+	37,  // 5: keelson.log.v1.JobsCommand.ends:type_name -> keelson.log.v1.JobsCommand.Ends
+	36,  // 6: keelson.log.v1.JobsCommand.note:type_name -> keelson.log.v1.JobsCommand.Note
+	32,  // 7: keelson.log.v1.JobsCommand.undo:type_name -> keelson.log.v1.UndoStep
+	35,  // 8: keelson.log.v1.JobsCommand.copy:type_name -> keelson.log.v1.JobsCommand.Copy
 	9,   // 9: keelson.log.v1.Order.set:type_name -> keelson.log.v1.Policy
 	0,   // 10: keelson.log.v1.Order.clear:type_name -> keelson.log.v1.JobKind
 	0,   // 11: keelson.log.v1.Order.pause:type_name -> keelson.log.v1.JobKind
 	0,   // 12: keelson.log.v1.Order.resume:type_name -> keelson.log.v1.JobKind
-	10,  // 13: keelson.log.v1.Order.delete:type_name -> keelson.log.v1.RowDelete
-	56,  // 14: keelson.log.v1.Order.hold:type_name -> keelson.log.v1.Hold
-	57,  // 15: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
+	11,  // 13: keelson.log.v1.Order.delete:type_name -> keelson.log.v1.RowDelete
+	57,  // 14: keelson.log.v1.Order.hold:type_name -> keelson.log.v1.Hold
+	58,  // 15: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
 	7,   // 16: keelson.log.v1.Order.reopen:type_name -> keelson.log.v1.Span
-	45,  // 17: keelson.log.v1.Order.lost:type_name -> keelson.log.v1.JobResult.Input
-	58,  // 18: keelson.log.v1.Order.priority:type_name -> keelson.log.v1.Priority
+	46,  // 17: keelson.log.v1.Order.lost:type_name -> keelson.log.v1.JobResult.Input
+	59,  // 18: keelson.log.v1.Order.priority:type_name -> keelson.log.v1.Priority
 	7,   // 19: keelson.log.v1.Order.vouch:type_name -> keelson.log.v1.Span
 	7,   // 20: keelson.log.v1.Order.left_behind:type_name -> keelson.log.v1.Span
-	33,  // 21: keelson.log.v1.Order.undo:type_name -> keelson.log.v1.Undone
-	59,  // 22: keelson.log.v1.Order.add_standby:type_name -> keelson.log.v1.Standby
-	33,  // 23: keelson.log.v1.Order.revoke:type_name -> keelson.log.v1.Undone
-	12,  // 24: keelson.log.v1.Order.record:type_name -> keelson.log.v1.DeleteRecord
+	34,  // 21: keelson.log.v1.Order.undo:type_name -> keelson.log.v1.Undone
+	60,  // 22: keelson.log.v1.Order.add_standby:type_name -> keelson.log.v1.Standby
+	34,  // 23: keelson.log.v1.Order.revoke:type_name -> keelson.log.v1.Undone
+	13,  // 24: keelson.log.v1.Order.record:type_name -> keelson.log.v1.DeleteRecord
 	1,   // 25: keelson.log.v1.Revocable.kind:type_name -> keelson.log.v1.Revocable.Kind
 	9,   // 26: keelson.log.v1.Revocable.policy:type_name -> keelson.log.v1.Policy
 	7,   // 27: keelson.log.v1.Revocable.spans:type_name -> keelson.log.v1.Span
-	24,  // 28: keelson.log.v1.Revocable.before:type_name -> keelson.log.v1.TableRecord
-	26,  // 29: keelson.log.v1.Revocable.standing:type_name -> keelson.log.v1.StandingDelete
-	38,  // 30: keelson.log.v1.Revocable.obstacles:type_name -> keelson.log.v1.Revocable.Obstacle
+	25,  // 28: keelson.log.v1.Revocable.before:type_name -> keelson.log.v1.TableRecord
+	27,  // 29: keelson.log.v1.Revocable.standing:type_name -> keelson.log.v1.StandingDelete
+	39,  // 30: keelson.log.v1.Revocable.obstacles:type_name -> keelson.log.v1.Revocable.Obstacle
 	0,   // 31: keelson.log.v1.Policy.kind:type_name -> keelson.log.v1.JobKind
-	39,  // 32: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
-	2,   // 33: keelson.log.v1.RowDelete.cut:type_name -> keelson.log.v1.RowDelete.Cut
-	8,   // 34: keelson.log.v1.RowDelete.striping:type_name -> keelson.log.v1.Striping
-	10,  // 35: keelson.log.v1.Erasure.delete:type_name -> keelson.log.v1.RowDelete
-	40,  // 36: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
-	12,  // 37: keelson.log.v1.Erasure.record:type_name -> keelson.log.v1.DeleteRecord
-	41,  // 38: keelson.log.v1.DeleteRecord.rollups:type_name -> keelson.log.v1.DeleteRecord.Rollup
-	14,  // 39: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
-	0,   // 40: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
-	60,  // 41: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
-	8,   // 42: keelson.log.v1.Job.striping:type_name -> keelson.log.v1.Striping
-	16,  // 43: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
-	45,  // 44: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
-	45,  // 45: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
-	46,  // 46: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
-	17,  // 47: keelson.log.v1.JobResult.checkpoint:type_name -> keelson.log.v1.Checkpoint
-	45,  // 48: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
-	43,  // 49: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
-	44,  // 50: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
-	42,  // 51: keelson.log.v1.JobResult.carried:type_name -> keelson.log.v1.JobResult.Windows
-	14,  // 52: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
-	0,   // 53: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
-	8,   // 54: keelson.log.v1.Run.striping:type_name -> keelson.log.v1.Striping
-	47,  // 55: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
-	30,  // 56: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
-	14,  // 57: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
-	18,  // 58: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
-	20,  // 59: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
-	21,  // 60: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
-	48,  // 61: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
-	17,  // 62: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
-	56,  // 63: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
-	61,  // 64: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
-	11,  // 65: keelson.log.v1.JobsState.erasures:type_name -> keelson.log.v1.Erasure
-	26,  // 66: keelson.log.v1.JobsState.standing:type_name -> keelson.log.v1.StandingDelete
-	62,  // 67: keelson.log.v1.JobsState.adoptions:type_name -> keelson.log.v1.Adoptions
-	32,  // 68: keelson.log.v1.JobsState.undo:type_name -> keelson.log.v1.PendingUndo
-	63,  // 69: keelson.log.v1.JobsState.revocations:type_name -> keelson.log.v1.Revocation
-	59,  // 70: keelson.log.v1.JobsState.standbys:type_name -> keelson.log.v1.Standby
-	6,   // 71: keelson.log.v1.JobsState.revocables:type_name -> keelson.log.v1.Revocable
-	24,  // 72: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
-	9,   // 73: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
-	10,  // 74: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
-	29,  // 75: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
-	28,  // 76: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
-	29,  // 77: keelson.log.v1.TableRecord.gone:type_name -> keelson.log.v1.Stretch
-	29,  // 78: keelson.log.v1.TableRecord.unchecked:type_name -> keelson.log.v1.Stretch
-	29,  // 79: keelson.log.v1.TableRecord.untouched:type_name -> keelson.log.v1.Stretch
-	27,  // 80: keelson.log.v1.TableRecord.reserved:type_name -> keelson.log.v1.Reservation
-	25,  // 81: keelson.log.v1.TableRecord.schema:type_name -> keelson.log.v1.TableSchema
-	29,  // 82: keelson.log.v1.TableRecord.removals:type_name -> keelson.log.v1.Stretch
-	29,  // 83: keelson.log.v1.TableRecord.texts_unknown:type_name -> keelson.log.v1.Stretch
-	29,  // 84: keelson.log.v1.TableRecord.veiled:type_name -> keelson.log.v1.Stretch
-	7,   // 85: keelson.log.v1.TableSchema.undescribed:type_name -> keelson.log.v1.Span
-	10,  // 86: keelson.log.v1.StandingDelete.delete:type_name -> keelson.log.v1.RowDelete
-	29,  // 87: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
-	9,   // 88: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
-	29,  // 89: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
-	29,  // 90: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
-	29,  // 91: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
-	29,  // 92: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
-	29,  // 93: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
-	29,  // 94: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
-	29,  // 95: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
-	29,  // 96: keelson.log.v1.RollupRecord.surplus:type_name -> keelson.log.v1.Stretch
-	29,  // 97: keelson.log.v1.RollupRecord.dropped:type_name -> keelson.log.v1.Stretch
-	10,  // 98: keelson.log.v1.RollupRecord.surplus_of:type_name -> keelson.log.v1.RowDelete
-	29,  // 99: keelson.log.v1.RollupRecord.thinned:type_name -> keelson.log.v1.Stretch
-	8,   // 100: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
-	9,   // 101: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
-	9,   // 102: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
-	10,  // 103: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
-	29,  // 104: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
-	29,  // 105: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
-	29,  // 106: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
-	50,  // 107: keelson.log.v1.UndoStep.freeze:type_name -> keelson.log.v1.UndoStep.Freeze
-	51,  // 108: keelson.log.v1.UndoStep.stage:type_name -> keelson.log.v1.UndoStep.Stage
-	52,  // 109: keelson.log.v1.UndoStep.switch:type_name -> keelson.log.v1.UndoStep.Switch
-	49,  // 110: keelson.log.v1.UndoStep.extend:type_name -> keelson.log.v1.UndoStep.Extend
-	3,   // 111: keelson.log.v1.PendingUndo.phase:type_name -> keelson.log.v1.PendingUndo.Phase
-	53,  // 112: keelson.log.v1.Undone.tables:type_name -> keelson.log.v1.Undone.Table
-	55,  // 113: keelson.log.v1.Undone.overtaken:type_name -> keelson.log.v1.Undone.Write
-	64,  // 114: keelson.log.v1.JobsCommand.Note.originals:type_name -> keelson.log.v1.OriginalsCheck
-	15,  // 115: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
-	7,   // 116: keelson.log.v1.DeleteRecord.Rollup.kept:type_name -> keelson.log.v1.Span
-	8,   // 117: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
-	24,  // 118: keelson.log.v1.UndoStep.Switch.tables:type_name -> keelson.log.v1.TableRecord
-	11,  // 119: keelson.log.v1.UndoStep.Switch.erasures:type_name -> keelson.log.v1.Erasure
-	26,  // 120: keelson.log.v1.UndoStep.Switch.standing:type_name -> keelson.log.v1.StandingDelete
-	5,   // 121: keelson.log.v1.UndoStep.Switch.order:type_name -> keelson.log.v1.Order
-	54,  // 122: keelson.log.v1.Undone.Table.returned:type_name -> keelson.log.v1.Undone.Files
-	54,  // 123: keelson.log.v1.Undone.Table.withdrawn:type_name -> keelson.log.v1.Undone.Files
-	54,  // 124: keelson.log.v1.Undone.Table.uncovered:type_name -> keelson.log.v1.Undone.Files
-	54,  // 125: keelson.log.v1.Undone.Table.expiring:type_name -> keelson.log.v1.Undone.Files
-	7,   // 126: keelson.log.v1.Undone.Write.span:type_name -> keelson.log.v1.Span
-	127, // [127:127] is the sub-list for method output_type
-	127, // [127:127] is the sub-list for method input_type
-	127, // [127:127] is the sub-list for extension type_name
-	127, // [127:127] is the sub-list for extension extendee
-	0,   // [0:127] is the sub-list for field type_name
+	10,  // 32: keelson.log.v1.Policy.details:type_name -> keelson.log.v1.Details
+	10,  // 33: keelson.log.v1.Policy.forget:type_name -> keelson.log.v1.Details
+	40,  // 34: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
+	2,   // 35: keelson.log.v1.RowDelete.cut:type_name -> keelson.log.v1.RowDelete.Cut
+	8,   // 36: keelson.log.v1.RowDelete.striping:type_name -> keelson.log.v1.Striping
+	11,  // 37: keelson.log.v1.Erasure.delete:type_name -> keelson.log.v1.RowDelete
+	41,  // 38: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
+	13,  // 39: keelson.log.v1.Erasure.record:type_name -> keelson.log.v1.DeleteRecord
+	42,  // 40: keelson.log.v1.DeleteRecord.rollups:type_name -> keelson.log.v1.DeleteRecord.Rollup
+	15,  // 41: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
+	0,   // 42: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
+	61,  // 43: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
+	8,   // 44: keelson.log.v1.Job.striping:type_name -> keelson.log.v1.Striping
+	17,  // 45: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
+	46,  // 46: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
+	46,  // 47: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
+	47,  // 48: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
+	18,  // 49: keelson.log.v1.JobResult.checkpoint:type_name -> keelson.log.v1.Checkpoint
+	46,  // 50: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
+	44,  // 51: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
+	45,  // 52: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
+	43,  // 53: keelson.log.v1.JobResult.carried:type_name -> keelson.log.v1.JobResult.Windows
+	15,  // 54: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
+	0,   // 55: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
+	8,   // 56: keelson.log.v1.Run.striping:type_name -> keelson.log.v1.Striping
+	48,  // 57: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
+	31,  // 58: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
+	15,  // 59: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
+	19,  // 60: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
+	21,  // 61: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
+	22,  // 62: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
+	49,  // 63: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
+	18,  // 64: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
+	57,  // 65: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
+	62,  // 66: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
+	12,  // 67: keelson.log.v1.JobsState.erasures:type_name -> keelson.log.v1.Erasure
+	27,  // 68: keelson.log.v1.JobsState.standing:type_name -> keelson.log.v1.StandingDelete
+	63,  // 69: keelson.log.v1.JobsState.adoptions:type_name -> keelson.log.v1.Adoptions
+	33,  // 70: keelson.log.v1.JobsState.undo:type_name -> keelson.log.v1.PendingUndo
+	64,  // 71: keelson.log.v1.JobsState.revocations:type_name -> keelson.log.v1.Revocation
+	60,  // 72: keelson.log.v1.JobsState.standbys:type_name -> keelson.log.v1.Standby
+	6,   // 73: keelson.log.v1.JobsState.revocables:type_name -> keelson.log.v1.Revocable
+	25,  // 74: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
+	9,   // 75: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
+	11,  // 76: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
+	30,  // 77: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
+	29,  // 78: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
+	30,  // 79: keelson.log.v1.TableRecord.gone:type_name -> keelson.log.v1.Stretch
+	30,  // 80: keelson.log.v1.TableRecord.unchecked:type_name -> keelson.log.v1.Stretch
+	30,  // 81: keelson.log.v1.TableRecord.untouched:type_name -> keelson.log.v1.Stretch
+	28,  // 82: keelson.log.v1.TableRecord.reserved:type_name -> keelson.log.v1.Reservation
+	26,  // 83: keelson.log.v1.TableRecord.schema:type_name -> keelson.log.v1.TableSchema
+	30,  // 84: keelson.log.v1.TableRecord.removals:type_name -> keelson.log.v1.Stretch
+	30,  // 85: keelson.log.v1.TableRecord.texts_unknown:type_name -> keelson.log.v1.Stretch
+	30,  // 86: keelson.log.v1.TableRecord.veiled:type_name -> keelson.log.v1.Stretch
+	7,   // 87: keelson.log.v1.TableSchema.undescribed:type_name -> keelson.log.v1.Span
+	11,  // 88: keelson.log.v1.StandingDelete.delete:type_name -> keelson.log.v1.RowDelete
+	30,  // 89: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
+	9,   // 90: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
+	30,  // 91: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
+	30,  // 92: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
+	30,  // 93: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
+	30,  // 94: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
+	30,  // 95: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
+	30,  // 96: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
+	30,  // 97: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
+	30,  // 98: keelson.log.v1.RollupRecord.surplus:type_name -> keelson.log.v1.Stretch
+	30,  // 99: keelson.log.v1.RollupRecord.dropped:type_name -> keelson.log.v1.Stretch
+	11,  // 100: keelson.log.v1.RollupRecord.surplus_of:type_name -> keelson.log.v1.RowDelete
+	30,  // 101: keelson.log.v1.RollupRecord.thinned:type_name -> keelson.log.v1.Stretch
+	8,   // 102: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
+	9,   // 103: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
+	9,   // 104: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
+	11,  // 105: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
+	30,  // 106: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
+	30,  // 107: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
+	30,  // 108: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
+	51,  // 109: keelson.log.v1.UndoStep.freeze:type_name -> keelson.log.v1.UndoStep.Freeze
+	52,  // 110: keelson.log.v1.UndoStep.stage:type_name -> keelson.log.v1.UndoStep.Stage
+	53,  // 111: keelson.log.v1.UndoStep.switch:type_name -> keelson.log.v1.UndoStep.Switch
+	50,  // 112: keelson.log.v1.UndoStep.extend:type_name -> keelson.log.v1.UndoStep.Extend
+	3,   // 113: keelson.log.v1.PendingUndo.phase:type_name -> keelson.log.v1.PendingUndo.Phase
+	54,  // 114: keelson.log.v1.Undone.tables:type_name -> keelson.log.v1.Undone.Table
+	56,  // 115: keelson.log.v1.Undone.overtaken:type_name -> keelson.log.v1.Undone.Write
+	65,  // 116: keelson.log.v1.JobsCommand.Note.originals:type_name -> keelson.log.v1.OriginalsCheck
+	16,  // 117: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
+	7,   // 118: keelson.log.v1.DeleteRecord.Rollup.kept:type_name -> keelson.log.v1.Span
+	8,   // 119: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
+	25,  // 120: keelson.log.v1.UndoStep.Switch.tables:type_name -> keelson.log.v1.TableRecord
+	12,  // 121: keelson.log.v1.UndoStep.Switch.erasures:type_name -> keelson.log.v1.Erasure
+	27,  // 122: keelson.log.v1.UndoStep.Switch.standing:type_name -> keelson.log.v1.StandingDelete
+	5,   // 123: keelson.log.v1.UndoStep.Switch.order:type_name -> keelson.log.v1.Order
+	55,  // 124: keelson.log.v1.Undone.Table.returned:type_name -> keelson.log.v1.Undone.Files
+	55,  // 125: keelson.log.v1.Undone.Table.withdrawn:type_name -> keelson.log.v1.Undone.Files
+	55,  // 126: keelson.log.v1.Undone.Table.uncovered:type_name -> keelson.log.v1.Undone.Files
+	55,  // 127: keelson.log.v1.Undone.Table.expiring:type_name -> keelson.log.v1.Undone.Files
+	7,   // 128: keelson.log.v1.Undone.Write.span:type_name -> keelson.log.v1.Span
+	129, // [129:129] is the sub-list for method output_type
+	129, // [129:129] is the sub-list for method input_type
+	129, // [129:129] is the sub-list for extension type_name
+	129, // [129:129] is the sub-list for extension extendee
+	0,   // [0:129] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_jobs_proto_init() }
@@ -6910,11 +6998,11 @@ func file_keelson_log_v1_jobs_proto_init() {
 	}
 	file_keelson_log_v1_jobs_proto_msgTypes[2].OneofWrappers = []any{}
 	file_keelson_log_v1_jobs_proto_msgTypes[5].OneofWrappers = []any{}
-	file_keelson_log_v1_jobs_proto_msgTypes[6].OneofWrappers = []any{}
-	file_keelson_log_v1_jobs_proto_msgTypes[8].OneofWrappers = []any{}
-	file_keelson_log_v1_jobs_proto_msgTypes[12].OneofWrappers = []any{}
-	file_keelson_log_v1_jobs_proto_msgTypes[18].OneofWrappers = []any{}
-	file_keelson_log_v1_jobs_proto_msgTypes[27].OneofWrappers = []any{
+	file_keelson_log_v1_jobs_proto_msgTypes[7].OneofWrappers = []any{}
+	file_keelson_log_v1_jobs_proto_msgTypes[9].OneofWrappers = []any{}
+	file_keelson_log_v1_jobs_proto_msgTypes[13].OneofWrappers = []any{}
+	file_keelson_log_v1_jobs_proto_msgTypes[19].OneofWrappers = []any{}
+	file_keelson_log_v1_jobs_proto_msgTypes[28].OneofWrappers = []any{
 		(*UndoStep_Begin)(nil),
 		(*UndoStep_Freeze_)(nil),
 		(*UndoStep_Stage_)(nil),
@@ -6930,7 +7018,7 @@ func file_keelson_log_v1_jobs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_jobs_proto_rawDesc), len(file_keelson_log_v1_jobs_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

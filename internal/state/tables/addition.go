@@ -2,6 +2,7 @@ package tables
 
 import (
 	"math"
+	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -13,8 +14,10 @@ import (
 // rows where they are. It names the index up to which those count. Each landing moves that on, and any change but a new file
 // voids it, so a point is added once, and only to the rows that lack it.
 
-// AddsUp reports whether all that the rollup's rows hold can be added up in any order.
-func (v *View) AddsUp(r *Tier) bool { return r != nil }
+// AddsUp reports whether all that the rollup's rows hold can be added up in any order. Details cannot, and come up from the rollups below.
+func (v *View) AddsUp(r *Tier) bool {
+	return r != nil && !slices.ContainsFunc(slices.Collect(v.chain(r.Into)), func(link *Tier) bool { return link.Details != nil })
+}
 
 // Counted returns the index on which an addition to some whole windows would build, or zero if they have to be made again.
 func (v *View) Counted(r *Tier, span model.Span) uint64 {

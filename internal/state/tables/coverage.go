@@ -20,7 +20,7 @@ func (v *View) Lineage(table string) model.Lineage {
 	lineage.OldCopy = t.oldCopy && !t.IsCopyOfRollup()
 	lineage.DropIsRevocable = slices.ContainsFunc(v.guardsOf(table), func(guard *logpb.Revocable) bool { return guard.Kind == kindDrop && guard.Table == table })
 	if t.Rollup != nil {
-		lineage.Source, lineage.Cleared = t.Rollup.Source, t.Rollup.Cleared
+		lineage.Source, lineage.Cleared, lineage.Details = t.Rollup.Source, t.Rollup.Cleared, t.Rollup.FieldDetails()
 	}
 	for r := range v.chain(table) {
 		if r.Cleared || r.windows.Surplus().Len() > 0 || v.Table(r.Source).dropped {

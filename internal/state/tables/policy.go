@@ -90,19 +90,29 @@ func (v *View) planSet(order *logpb.Order, policy *logpb.Policy, files jobs.List
 			s.setRetention(table, policy, env)
 		}}, v.checkRoom(table)
 	}
+	details, err := v.detailsAfter(table, policy)
+	if err != nil {
+		return plan{}, err
+	}
 	if r := v.Table(policy.Into).Rollup; continues(r, table, policy) {
-		if !r.Cleared && r.Delay == policy.Delay {
+		if !r.Cleared && r.Delay == policy.Delay && proto.Equal(details, r.Details) {
 			return plan{}, nil
 		}
 		return plan{apply: func(s *State, env jobs.Env) {
 			stamp(s, env)
 			r := s.edit(policy.Into).Rollup
 			policy.From, policy.Spec = r.From, r.Spec
+			policy.Details, policy.Forget = details, nil
+			keepsMore := hasMore(details, r.Details)
 			r.Policy, r.Cleared = policy, false
+			if keepsMore {
+				s.makeAgain(r, env)
+			}
 		}}, nil
 	}
 	return plan{apply: func(s *State, env jobs.Env) {
 		stamp(s, env)
+		policy.Details, policy.Forget = details, nil
 		s.startRollup(table, policy, env)
 	}}, v.checkTarget(table, policy, files)
 }

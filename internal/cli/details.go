@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/influxdata/influxql"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// detailFlags are the options of a rollup that keep more of some fields.
+type detailFlags struct {
+	Integral    []string `placeholder:"FIELD" help:"Keep what integral needs of this field, from now on."`
+	States      []string `placeholder:"FIELD" help:"Keep the time that this field spends in each of up to 32 values, from now on."`
+	Percentiles []string `placeholder:"FIELD" help:"Keep this field's percentiles to within 1%, from now on."`
+	Forget      []string `placeholder:"FIELD" help:"Keep none of those for this field any longer, unless this command names it for one."`
+}
+
+func (f *detailFlags) details() *api.Details {
+	if len(f.Integral)+len(f.States)+len(f.Percentiles) == 0 {
+		return nil
+	}
+	return &api.Details{Integral: f.Integral, States: f.States, Percentiles: f.Percentiles}
+}
+
+func (f *detailFlags) forgotten() *api.Details {
+	if len(f.Forget) == 0 {
+		return nil
+	}
+	return &api.Details{Integral: f.Forget, States: f.Forget, Percentiles: f.Forget}
+}
+
+// noteUnknownFields shows a misspelt name now, and not once the points have gone. The order is saved, so nothing here may fail it.
+func (f *detailFlags) noteUnknownFields(ctx context.Context, s *session, table string) {
+	if f.details() == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+	defer cancel()
+	results, _, _ := s.InfluxQL(ctx, "SHOW FIELD KEYS FROM "+influxql.QuoteIdent(table), model.Freshness{})
+	if len(results) == 0 || len(results[0].Series) == 0 {
+		return
+	}
+	named := slices.Concat(f.Integral, f.States, f.Percentiles)
+	slices.Sort(named)
+	for _, field := range slices.Compact(named) {
+		if !slices.ContainsFunc(results[0].Series[0].Values, func(row []any) bool { return row[0] == field }) {
+			fmt.Fprintf(s.Err, "%s has no field %q so far. If that is misspelt, give the right name, and this one to --forget.\n", table, field)
+		}
+	}
+}
