@@ -144,7 +144,7 @@ func (n *Node) assemble(member node.Config, credentials *identity.Credentials) (
 	n.toWriter = relay.Forward(n.service, n.arrivals, credentials)
 	n.server = server.New(server.Config{
 		Version: c.Version, Node: n.service, Relay: n.relay, Bucket: n.transfers.As(transfer.Archive),
-		Traffic: traffic{n.store, n.transfers, &n.quota}, Intake: meter, Credentials: credentials, Logger: c.Logger,
+		Traffic: traffic{n.store, n.transfers, &n.quota}, Intake: meter, Requests: n.store.Requests, Credentials: credentials, Logger: c.Logger,
 		Originals: n.transfers.As(transfer.Maintenance).For("adoption"), Location: n.store.Place().Location,
 	})
 	n.server.HandlePeers(peer.PathPrefix, network.Handler(n.consensus.Serve))

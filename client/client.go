@@ -48,6 +48,7 @@ type Client struct {
 	Maintenance api.MaintenanceServiceClient
 	Query       api.QueryServiceClient
 	Recovery    api.RecoveryServiceClient
+	Usage       api.UsageServiceClient
 
 	catalog   api.CatalogServiceClient
 	adoption  api.AdoptionServiceClient
@@ -82,6 +83,7 @@ func New(cfg Config) (*Client, error) {
 	c.Maintenance = api.NewMaintenanceServiceClient(routed, base, plain, retrying)
 	c.Query = api.NewQueryServiceClient(routed, base, plain, retrying)
 	c.Recovery = api.NewRecoveryServiceClient(routed, base, plain, retrying)
+	c.Usage = api.NewUsageServiceClient(routed, base, plain, retrying)
 	c.catalog = api.NewCatalogServiceClient(routed, base, plain)
 	c.adoption = api.NewAdoptionServiceClient(routed, base, plain)
 	for _, text := range cfg.URLs {

@@ -28,7 +28,7 @@ import (
 var planningPages = []string{"operating/deploy.md", "operating/sizing.md", "operating/writers.md"}
 
 // onlyLooks matches the commands that may be repeated until the cluster has got as far as the page says.
-var onlyLooks = regexp.MustCompile(`^keelson (query|status|standby$|files|history|audit|job deletes|member safe-to-stop|policy$|upgrade$)|^curl .*/(query|readyz|metrics)\b`)
+var onlyLooks = regexp.MustCompile(`^keelson (query|status|usage|standby$|files|history|audit|job deletes|member safe-to-stop|policy$|upgrade$)|^curl .*/(query|readyz|metrics)\b`)
 
 // newYear is the table wind that many of the pages begin with.
 var newYear = []point{
@@ -54,6 +54,7 @@ var scenes = map[string]func(*stage){
 	"operating/monitoring.md":            (*stage).openUnderTLS,
 	"operating/points-stop.md":           (*stage).openUnderTLS,
 	"operating/policy-file.md":           (*stage).openWithAPolicyFile,
+	"operating/usage.md":                 (*stage).openWithData,
 	"operating/rehearse.md":              (*stage).openForRehearsal,
 	"operating/replace-the-authority.md": func(s *stage) { s.layOut(local.Config{Writers: 1}) },
 	"operating/README.md":                func(s *stage) { s.open(); s.kill("writer-2") },

@@ -73,6 +73,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [Encoding ahead, and the second tier](encoding-ahead.md): What is left of a window's gap once nothing is computed in it?
 - [A late point should cost its own size](late-points.md): How is a window added to, and not made again?
 - [Rollups while ingest is overloaded](rollups-under-overload.md): Why did windows fall behind?
+- [Policies in a file, and patterns](patterns.md): Where does a pattern live, and which tables get nothing from it?
 - [What the commands ask, and what they claim](guard-rails.md): When does a command ask before it destroys data?
 
 ## The bucket and recovery
@@ -99,6 +100,8 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [One budget for cores and memory](budget.md): Who gets a node's cores and memory?
 - [One way to the bucket](transfer.md): Who queues and repeats requests to the bucket?
 - [A full bucket, and a store that caps versions](store-limits.md): Why do these need an operator?
+- [Paging somebody when points stop](points-stop.md): Who counts a refusal, and when does it need a person?
+- [The sizes of dead objects](usage.md): How does `usage` find them without listing the bucket?
 - [Load follows health](load-follows-health.md): When does a node leave the load balancer?
 - [Tables take turns at a compactor](merge-turns.md): Which table is merged next when compactors fall behind?
 

@@ -30,6 +30,7 @@ type commands struct {
 	Issue issueCommand `cmd:"" group:"Secure" help:"Issue a token or a certificate, or renew one."`
 
 	Status   statusCommand   `cmd:"" group:"Operate" help:"Show who leads, who votes, who lags and what is stuck."`
+	Usage    usageCommand    `cmd:"" group:"Operate" help:"Show each table's bytes, the requests to the bucket, and a month's cost."`
 	Transfer transferCommand `cmd:"" group:"Operate" help:"Hand the lead to another writer."`
 	Member   memberCommand   `cmd:"" group:"Operate" help:"List, check, replace and remove members."`
 	Upgrade  upgradeCommand  `cmd:"" group:"Operate" help:"Show the cluster's level and each member's build, and finish an upgrade."`

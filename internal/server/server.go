@@ -31,12 +31,14 @@ type Config struct {
 	Version string
 	Node    *service.Service
 	Bucket  bucket.Store
-	// Originals is the bucket as an adoption reads it, and Location the cluster's place there.
+	// Originals is the bucket as an adoption or a measure of the usage reads it, and Location the cluster's place there.
 	Originals bucket.Store
 	Location  bucket.Location
 	// Traffic and Intake may be nil.
 	Traffic health.Traffic
 	Intake  *intake.Meter
+	// Requests, if set, counts the node's calls to the bucket.
+	Requests func() bucket.Requests
 	// Credentials is nil on loopback without TLS, where every local program has every right.
 	Credentials *identity.Credentials
 	// Relay is set on a reader or compactor that has credentials.
@@ -93,6 +95,7 @@ func New(cfg Config) *Server {
 	s.handleService(api.NewClusterServiceHandler(cluster, options))
 	s.handleService(api.NewMaintenanceServiceHandler(maintenance, options))
 	s.handleService(api.NewRecoveryServiceHandler(recovery, options))
+	s.handleService(api.NewUsageServiceHandler(usageService{s, cfg.Originals, cfg.Requests, make(chan struct{}, 1)}, options))
 	s.handleService(api.NewAdoptionServiceHandler(admin.Adoption{Node: cfg.Node, Originals: cfg.Originals, Location: cfg.Location}, options))
 
 	reflector := grpcreflect.NewReflector(grpcreflect.NamerFunc(func() []string { return s.services }))

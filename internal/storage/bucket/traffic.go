@@ -19,13 +19,14 @@ import (
 // traffic counts a store's calls, and knows whether they have stopped working.
 type traffic struct {
 	*outages
-	seconds *prometheus.HistogramVec
+	seconds  *prometheus.HistogramVec
+	requests requestCounts
 	// prefix is the location's.
 	prefix string
 }
 
 func newTraffic(logger *slog.Logger, prefix string) *traffic {
-	return &traffic{outages: newOutages(logger), prefix: prefix, seconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+	return &traffic{outages: newOutages(logger), prefix: prefix, requests: requestCounts{since: time.Now()}, seconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "keelson_bucket_request_seconds", Help: `Calls to the bucket, by operation and by the status that failed them: "ok" if none did, "none" without an answer.`,
 		Buckets: prometheus.ExponentialBuckets(0.005, 3, 8),
 	}, []string{"operation", "status"})}
@@ -62,6 +63,7 @@ func (t *traffic) count(operation, key string, began, now time.Time, err error) 
 	} else if err != nil {
 		status = "none"
 	}
+	t.requests.add(operation)
 	t.seconds.WithLabelValues(operation, status).Observe(now.Sub(began).Seconds())
 	// A role may be denied the other operations.
 	if !errors.Is(err, context.Canceled) && (operation == getObject || operation == putObject) {
