@@ -190,7 +190,7 @@ func TestTheLeastWriterCopiesAnEarlierReleasesGroupOfText(t *testing.T) {
 		t.Fatal(err)
 	}
 	n.Land("m", output, nil)
-	withHeap(n, leastRoom)
+	withHeap(n, 93<<20) // A real node of 256 MiB was seen to have no more for work.
 	_, err = n.Executor.Rewrite(t.Context(), n, n.Files)
 	if err != nil && !strings.Contains(err.Error(), "MiB for work") {
 		t.Fatal(err)
