@@ -174,7 +174,7 @@ func (t *Table) Flush(write func([]byte) error) error {
 	}
 	if t.time != nil {
 		e.begin(storage{}, t.time)
-		e.deltas(nil, t.times)
+		e.field(&points.Column{Kind: points.Integer, Bits: cast[uint64](t.times)}) // The fastparquet engine of pandas misreads long deltas.
 		e.bound(cast[byte]([]int64{slices.Min(t.times)}), cast[byte]([]int64{slices.Max(t.times)}))
 		if err := endChunk(); err != nil {
 			return err
