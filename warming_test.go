@@ -102,7 +102,7 @@ func TestAClientCannotFetchAReadersHints(t *testing.T) {
 	c := startWarmingCluster(t)
 	authority, err := identity.OpenAuthority(filepath.Join(c.credentials, identity.AuthorityDir))
 	check(err)
-	token, err := authority.Token(identity.Holder{Name: "someone", Rights: []model.Right{model.AdminRight}}, 30*time.Minute)
+	token, err := authority.Token(identity.Holder{Name: "someone", Rights: []model.Right{model.ReadRight, model.IngestRight}}, 30*time.Minute)
 	check(err)
 	root, err := os.ReadFile(filepath.Join(c.credentials, "reader", "ca.crt"))
 	check(err)

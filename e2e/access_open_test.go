@@ -5,12 +5,15 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
@@ -24,10 +27,11 @@ func taken(refusal error) error {
 	return nil
 }
 
-func TestAReaderCannotUseATokenThatItWasShown(t *testing.T) {
-	need.Long(t)
+func TestAReaderCannotAdministerWithATokenThatItWasShown(t *testing.T) {
+	released := fromTheLastRelease(t).released // This build issues no token with the admin right.
 	c := start(t, local.Config{Writers: 1, Readers: 1, TLS: true})
-	token := c.issue("token", "operator", "--right", "admin")
+	issued := run(t, c.Environ(), released, "issue", "token", "operator", "--right", "admin", "--authority", c.Credentials(identity.AuthorityDir))
+	token := strings.TrimSpace(issued.expect(t, 0).out)
 	operator, err := client.New(client.Config{URLs: local.URLs(c.Nodes(model.Reader)), TLS: c.outsider(), Token: token})
 	c.check(err)
 	defer operator.Close()
@@ -37,8 +41,12 @@ func TestAReaderCannotUseATokenThatItWasShown(t *testing.T) {
 	thief, err := client.New(client.Config{URLs: []string{c.leader().URL()}, Credentials: c.Credentials("reader"), Token: token})
 	c.check(err)
 	defer thief.Close()
-	_, err = thief.Commit(c.ctx(), adding(foreignFile("wind", time.Now())))
-	known.Bug(t, taken(err))
+	c.write("wind", readings(hoursAgo(1), 1))
+	_, removal := thief.Commit(c.ctx(), model.Change{ID: model.NewID(), Remove: c.files("wind")})
+	_, drop := thief.Maintenance.DropTable(c.ctx(), connect.NewRequest(&api.DropTableRequest{Id: model.NewID().String(), Table: "wind"}))
+	if model.ReasonOf(removal) != model.Denied || connect.CodeOf(drop) != connect.CodePermissionDenied {
+		t.Errorf("a removal gave %v, and a drop %v", removal, drop)
+	}
 }
 
 func TestARevocationReachesANodeThatMissedTheFile(t *testing.T) {

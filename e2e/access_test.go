@@ -86,7 +86,7 @@ func tryLearnersCredentials(t *testing.T, writers int) {
 		c.check(err)
 		authority, err := identity.OpenAuthority(filepath.Join(own, identity.AuthorityDir))
 		c.check(err)
-		token, err := authority.Token(admin.Holder(), time.Minute)
+		token, err := authority.Token(identity.Holder{Name: "rogue", Rights: []model.Right{model.IngestRight}}, time.Minute)
 		c.check(err)
 		caller := &http.Client{Transport: &http.Transport{TLSClientConfig: admin.ClientTLS()}}
 		for procedure, message := range map[string]proto.Message{
@@ -98,7 +98,11 @@ func tryLearnersCredentials(t *testing.T, writers int) {
 			api.ClusterServiceTransferLeadershipProcedure: &api.TransferLeadershipRequest{},
 		} {
 			// Each refusal is a writer's: the rogue has taken the call and passed it on.
-			for authorization, refusal := range map[string]string{"": "cannot vouch", "Bearer " + token: "was not signed by"} {
+			refusals := map[string]string{"": "cannot vouch"}
+			if procedure == api.CatalogServiceCommitProcedure { // No token has the right for the others.
+				refusals["Bearer "+token] = "was not signed by"
+			}
+			for authorization, refusal := range refusals {
 				request, err := http.NewRequestWithContext(c.ctx(), http.MethodPost, rogue.URL()+procedure, strings.NewReader(protojson.Format(message)))
 				c.check(err)
 				request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {authorization}}
@@ -156,7 +160,7 @@ func TestChangesSentToAReaderReachAWriter(t *testing.T) {
 
 	// A program that is not the Go client follows nothing by itself.
 	outsider := &http.Client{Transport: &http.Transport{TLSClientConfig: c.outsider(), ForceAttemptHTTP2: true}}
-	token := c.issue("token", "alice", "--right", "admin")
+	token := c.issue("token", "alice", "--right", "ingest")
 	for _, protocol := range []connect.ClientOption{connect.WithGRPC(), connect.WithProtoJSON()} {
 		hold := connect.NewRequest(&api.SweepRequest{Id: model.NewID().String()})
 		_, err := api.NewMaintenanceServiceClient(c.HTTP, reader.URL(), connect.WithProtoJSON()).HoldSweep(c.ctx(), hold)
@@ -164,8 +168,9 @@ func TestChangesSentToAReaderReachAWriter(t *testing.T) {
 		if !ok || !strings.Contains(refusal.Message(), "send changes to a writer") || !strings.Contains(refusal.Meta().Get("Keelson-Writers"), strings.TrimPrefix(c.leader().URL(), "https://")) {
 			t.Errorf("with a certificate: got %v", err)
 		}
-		if held, err := api.NewMaintenanceServiceClient(outsider, reader.URL(), protocol).HoldSweep(c.ctx(), withToken(token, hold.Msg)); err != nil || held.Msg.Index == 0 {
-			t.Errorf("with a token: got %v, %v", held, err)
+		commit := withToken(token, api.CommitRequestOf(adding(foreignFile("token", time.Now()))))
+		if saved, err := api.NewCatalogServiceClient(outsider, reader.URL(), protocol).Commit(c.ctx(), commit); err != nil || saved.Msg.Index == 0 {
+			t.Errorf("with a token: got %v, %v", saved, err)
 		}
 	}
 
@@ -228,13 +233,14 @@ func (c cluster) awaitCount(table, field string, want uint64) {
 }
 
 // A node names each token that it was shown and that soon expires, which tells who has seen one.
-func TestAnAdminsTokenIsShownToNoReaderOrCompactor(t *testing.T) {
+func TestACommandsTokenIsShownToNoReaderOrCompactor(t *testing.T) {
 	c := start(t, local.Config{Writers: 1, Readers: 1, Compactors: 1, TLS: true})
 	writer := c.leader()
-	as := []string{"--url", writer.URL(), "--token", c.issue("token", "on-call", "--right", "admin", "--valid-for", "1d")}
-	c.eventually("all are compared", func(context.Context) error {
-		return c.try(append([]string{"audit"}, as...)...).is(0, "on 3 members")
+	as := []string{"--url", writer.URL(), "--token", c.issue("token", "on-call", "--right", "read,ingest", "--valid-for", "1d")}
+	c.eventually("the status is given", func(context.Context) error {
+		return c.try(append([]string{"status"}, as...)...).is(3, `The token of "on-call"`)
 	})
+	c.try(append([]string{"audit"}, as...)...).expect(t, 1, "only a certificate")
 	for _, node := range c.Nodes() {
 		status, err := node.Status(c.ctx())
 		c.check(err)
@@ -242,8 +248,6 @@ func TestAnAdminsTokenIsShownToNoReaderOrCompactor(t *testing.T) {
 			t.Errorf("%s has seen the token: %v", node.Name, seen)
 		}
 	}
-	c.Nodes(model.Reader)[0].Kill()
-	c.try(append([]string{"audit"}, as...)...).expect(t, 3, "Not compared: reader-1")
 }
 
 // A table takes no point that such a file would keep from being queried.

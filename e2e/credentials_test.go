@@ -27,6 +27,14 @@ func (c cluster) issue(args ...string) string {
 	return strings.TrimSpace(run(c.t, c.Environ(), argv...).expect(c.t, 0).out)
 }
 
+// administrator returns the credential directory of a new one.
+func (c cluster) administrator(name string) string {
+	c.t.Helper()
+	dir := filepath.Join(c.t.TempDir(), "credentials")
+	c.issue("client", name, "--right", "admin", "--out", dir)
+	return dir
+}
+
 // outsider is the TLS of a program that has only the authority's certificate.
 func (c cluster) outsider() *tls.Config {
 	ca, err := os.ReadFile(filepath.Join(c.Credentials(identity.AdminDir), identity.CAFile))
@@ -54,11 +62,9 @@ func TestTokensCarryRightsAndNames(t *testing.T) {
 		t.Errorf("%d files were written", len(files))
 	}
 
-	// Through the reader, so the name travels with the change to the leader.
-	through := []string{"--url", c.Nodes(model.Reader)[0].URL(), "--token"}
-	retention := append([]string{"policy", "retention", "wind", "30d"}, through...)
-	c.try(append(retention, telegraf)...).expect(t, 1, "telegraf", "does not have")
-	c.keelson(append(retention, c.issue("token", "alice@example.com", "--right", "admin"))...)
+	retention := []string{"policy", "retention", "wind", "30d", "--url", c.Nodes(model.Reader)[0].URL()}
+	c.try(append(retention, "--token", telegraf)...).expect(t, 1, "telegraf", "does not have", "only a certificate")
+	c.keelson(append(retention, "--credentials", c.administrator("alice@example.com"))...)
 	c.try("history").expect(t, 0, "alice@example.com")
 }
 

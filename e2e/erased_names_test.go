@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
@@ -20,8 +21,8 @@ func TestOnlyAnAdministratorSeesWhomADeleteNames(t *testing.T) {
 	c.write("wind", readings(hoursAgo(2), 1))
 	index := c.erase("north")
 	for _, node := range c.Nodes() {
-		for right, sees := range map[model.Right]bool{model.ReadRight: false, model.AdminRight: true} {
-			caller := c.tokenClient(right, node).Maintenance
+		for right, holder := range map[model.Right]*client.Client{model.ReadRight: c.tokenClient(model.ReadRight, node), model.AdminRight: c.client(node)} {
+			caller, sees := holder.Maintenance, right == model.AdminRight
 			orders, err := caller.ListOrders(c.ctx(), connect.NewRequest(&api.ListOrdersRequest{Index: index}))
 			c.check(err)
 			deletes, err := caller.ListDeletes(c.ctx(), connect.NewRequest(&api.ListDeletesRequest{Index: index}))

@@ -65,8 +65,8 @@ func TestHistoryNamesWhoMovedTheLead(t *testing.T) {
 	t.Parallel()
 	// A successor that a pause of the machine deposes at once leaves no term in the log.
 	c := start(t, local.Config{Writers: 3, TLS: true, Flags: []string{"--min-silence", "1s"}})
-	token := c.issue("token", "night-shift", "--right", "admin")
-	c.eventually("the lead moves", func(context.Context) error { return c.try("transfer", "--token", token).is(0) })
+	shift := c.administrator("night-shift")
+	c.eventually("the lead moves", func(context.Context) error { return c.try("transfer", "--credentials", shift).is(0) })
 	c.eventually("that is recorded", func(context.Context) error { return c.try("history").is(0, "transfer the lead") })
 	named := func(by, action string) {
 		c.eventually(by+" is named", func(context.Context) error {
@@ -79,9 +79,9 @@ func TestHistoryNamesWhoMovedTheLead(t *testing.T) {
 	named("night-shift", "transfer the lead")
 
 	gone, stays := c.writersBut(c.leader())[0], c.leader()
-	token = c.issue("token", "day-shift", "--right", "admin")
+	shift = c.administrator("day-shift")
 	c.eventually("a writer is removed", func(context.Context) error {
-		return c.try("member", "remove", gone.Name, "--token", token, "--url", stays.URL()).is(0)
+		return c.try("member", "remove", gone.Name, "--credentials", shift, "--url", stays.URL()).is(0)
 	})
 	named("day-shift", gone.Name+" was removed")
 }

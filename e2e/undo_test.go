@@ -17,6 +17,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
+	"github.com/tidewell-grid/keelson/internal/cluster/identity"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -115,8 +116,10 @@ func TestAnUndoNeedsTheAdminRightAndWorksThroughEveryProtocol(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Writers: 1, Readers: 1, TLS: true, Flags: withUndoWindow})
 	c.addOldLog()
-	reader, token := c.Nodes(model.Reader)[0], c.issue("token", "alice", "--right", "admin")
-	outsider := &http.Client{Transport: &http.Transport{TLSClientConfig: c.outsider(), ForceAttemptHTTP2: true}}
+	reader := c.Nodes(model.Reader)[0]
+	alice, err := identity.Load(c.administrator("alice"))
+	c.check(err)
+	outsider := &http.Client{Transport: &http.Transport{TLSClientConfig: alice.ClientTLS(), ForceAttemptHTTP2: true}}
 	lesser := []*client.Client{c.tokenClient(model.IngestRight, reader), c.tokenClient(model.ReadRight, reader)}
 	for name, protocol := range map[string]connect.ClientOption{"the Go client": nil, "gRPC": connect.WithGRPC(), "JSON": connect.WithProtoJSON()} {
 		index, err := strconv.ParseUint(c.mistake("drop", "logs"), 10, 64)
@@ -129,7 +132,7 @@ func TestAnUndoNeedsTheAdminRightAndWorksThroughEveryProtocol(t *testing.T) {
 		}
 		caller, request := c.client(reader).Maintenance, connect.NewRequest(message)
 		if protocol != nil {
-			caller, request = api.NewMaintenanceServiceClient(outsider, reader.URL(), protocol), withToken(token, message)
+			caller = api.NewMaintenanceServiceClient(outsider, c.leader().URL(), protocol)
 		}
 		if undone, err := caller.Undo(c.ctx(), request); err != nil || undone.Msg.Index <= index || undone.Msg.Tables[0].Table != "logs" {
 			t.Fatalf("%s got %v, %v", name, undone, err)

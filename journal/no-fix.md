@@ -167,6 +167,8 @@ A client's certificate has no such fault, since its key is never sent, and a rea
 A second model agrees for clients that send a fixed header. The argument does not cover Keelson's own command and Go client, which could sign each request, nor tokens that writers would refuse outright. Both would be new kinds of credential, and neither was built.
 The advice to send writes and orders to writers was too weak: a read shows the token just the same, which is how the test's reader gets it. So a reader should be shown only tokens with the read right.
 
+The `admin` right has since been taken from tokens. A reader can still use an `ingest` token that it has passed on, within [its scope](scopes.md).
+
 ## Invented readers behind one proxy
 
 Readers that share a certificate choose their own names, so behind one proxy an invented reader can send just what a real one does. The roster must be bounded, since every node holds it. Any rule that picks 2,000 of them then leaves out a real one in some history.

@@ -7,7 +7,7 @@ type Right string
 const (
 	ReadRight   Right = "read"   // list, watch, query and see the status
 	IngestRight Right = "ingest" // write points and add files
-	AdminRight  Right = "admin"  // also remove files, set policies, delete, and change the cluster
+	AdminRight  Right = "admin"  // also remove files, set policies, delete, and change the cluster; only a certificate has it
 )
 
 // AnyRight is held by every caller that has a valid credential. It cannot be issued.

@@ -65,7 +65,7 @@ func (c *issueCommand) certificate(console *Console, dir string, holder identity
 // grant is who a client is and what it may do.
 type grant struct {
 	Name  string   `arg:"" help:"Who it is for. The record of changes shows this name, and it is the name to revoke."`
-	Right []string `required:"" placeholder:"RIGHT" help:"Any of read, ingest and admin."`
+	Right []string `required:"" placeholder:"RIGHT" help:"Any of read and ingest, or for a certificate admin."`
 }
 
 func (g grant) holder() identity.Holder {

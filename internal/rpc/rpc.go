@@ -19,8 +19,6 @@ const (
 	PlainHeader = "Keelson-Plain"
 	// FromHeader names the node that calls, as on every connection between nodes.
 	FromHeader = "Keelson-From"
-	// MemberHeader has a node put GetStatus or GetStateHash to the named member, under its own certificate.
-	MemberHeader = "Keelson-Member"
 )
 
 // Reads reports whether a procedure only reads what every reader may see. It goes by the verb, so

@@ -116,6 +116,9 @@ func TestAnAgentKeepsItsPointsWhileItsTokenIsExpired(t *testing.T) {
 
 func TestEachRouteDemandsItsRight(t *testing.T) {
 	s := startSecured(t)
+	credentials, err := identity.Load(filepath.Join(s.dir, identity.AdminDir))
+	s.check(err)
+	administrator := &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.ClientTLS()}}
 	for path, needs := range map[string]model.Right{
 		"/": model.ReadRight, "/page/status.js": model.ReadRight, "/metrics": model.ReadRight,
 		api.CatalogServiceListFilesProcedure:          model.ReadRight,
@@ -131,10 +134,13 @@ func TestEachRouteDemandsItsRight(t *testing.T) {
 			if strings.HasPrefix(path, "/keelson.v1.") {
 				req = s.request(path, strings.NewReader("{}"))
 			}
-			if has != "" {
+			caller := s.plain
+			if has == model.AdminRight {
+				caller = administrator
+			} else if has != "" {
 				req.Header.Set("Authorization", "Token "+s.token(has))
 			}
-			res, err := s.plain.Do(req)
+			res, err := caller.Do(req)
 			s.check(err)
 			res.Body.Close()
 			unknown, denied := res.StatusCode == http.StatusUnauthorized, res.StatusCode == http.StatusForbidden

@@ -82,9 +82,6 @@ func New(cfg Config) *Server {
 	s.handlePage()
 
 	options := admit.HandlerOptions()
-	if s.credentials != nil {
-		options = connect.WithHandlerOptions(options, connect.WithInterceptors(connect.UnaryInterceptorFunc(s.members.Intercept)))
-	}
 	if s.relay != nil {
 		options = connect.WithHandlerOptions(options, connect.WithInterceptors(connect.UnaryInterceptorFunc(s.relay.Intercept)))
 	}

@@ -67,9 +67,6 @@ func (h Holder) validate() error {
 			return fmt.Errorf("right %q is none of %v", right, rights)
 		}
 	}
-	if !h.Scope.IsZero() && h.May(model.AdminRight) {
-		return errors.New("the admin right holds for the whole cluster, and can have no scope")
-	}
 	return h.Scope.Validate()
 }
 

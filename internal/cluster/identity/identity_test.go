@@ -126,7 +126,7 @@ func TestTokens(t *testing.T) {
 		}
 	}
 
-	admin := strings.Split(must(c.Token(Holder{Name: "alice", Rights: []model.Right{model.AdminRight}}, time.Hour)), ".")
+	admin := strings.Split(must(c.token(Holder{Name: "alice", Rights: []model.Right{model.AdminRight}}, time.Hour)), ".")
 	spliced := strings.Join([]string{admin[0], admin[1], strings.Split(token, ".")[2]}, ".")
 	for _, bad := range [][2]string{
 		{"", "needs a client certificate or a token"},
@@ -318,5 +318,15 @@ func TestARenewalHidesAnEndingTokenOnlyUntilItIsShownAgain(t *testing.T) {
 		if ending := node.Expiring(now, 24*time.Hour); len(ending) > 0 != step.warns {
 			t.Errorf("after step %d these are ending: %v", i, ending)
 		}
+	}
+}
+
+func TestNoTokenHasTheAdminRight(t *testing.T) {
+	c, operator := newCluster(t), Holder{Name: "operator", Rights: []model.Right{model.AdminRight}}
+	_, err := c.Token(operator, time.Minute)
+	c.expect(err, "needs a certificate")
+	h := must(c.load("writer").Authenticate(bearing("Bearer " + must(c.token(operator, time.Minute)))))
+	if h.May(model.AdminRight) || !h.May(model.ReadRight) || !h.May(model.IngestRight) {
+		t.Errorf("one of an earlier release has %v", h.Rights)
 	}
 }

@@ -13,6 +13,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // A token is "keelson1.CLAIMS.SIGNATURE", signed by the authority. The prefix is the format's
@@ -36,6 +38,13 @@ func (a *Authority) Token(h Holder, validFor time.Duration) (string, error) {
 	if h.Role != "" {
 		return "", errors.New("a node needs a certificate, not a token")
 	}
+	if h.May(model.AdminRight) {
+		return "", errors.New("the admin right needs a certificate, since any node that is shown a token can use it: use `keelson issue client NAME --right admin --out DIR`")
+	}
+	return a.token(h, validFor)
+}
+
+func (a *Authority) token(h Holder, validFor time.Duration) (string, error) {
 	expires, err := a.expiry(h, validFor)
 	if err != nil {
 		return "", err
@@ -84,5 +93,11 @@ func verifyToken(token string, authorities []*x509.Certificate) (claims, error) 
 	if err := decoder.Decode(&c); err != nil {
 		return claims{}, fmt.Errorf("the token has a claim that this version does not know: %w", err)
 	}
-	return c, c.validate()
+	if err := c.validate(); err != nil {
+		return claims{}, err
+	}
+	if c.May(model.AdminRight) { // An earlier release has issued it. Its holder's points and dashboards go on working.
+		c.Rights = []model.Right{model.ReadRight, model.IngestRight}
+	}
+	return c, nil
 }

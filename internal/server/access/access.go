@@ -73,6 +73,9 @@ func demand(caller identity.Holder, right model.Right, action string) error {
 	if right == model.AnyRight || caller.May(right) {
 		return nil
 	}
+	if right == model.AdminRight {
+		return model.Refuse(model.Denied, "%s needs the admin right, which %q does not have: only a certificate can have it, and counts only if no token is sent", action, caller.Name)
+	}
 	return model.Refuse(model.Denied, "%s needs the %s right, which %q does not have", action, right, caller.Name)
 }
 
