@@ -17,7 +17,7 @@ func TestAPolicyFileIsAppliedBehindTheGuardRailsAndUndone(t *testing.T) {
 	c := cluster{localtest.NewAsShipped(t, local.Config{Writers: 1}), t, nil}
 	c.check(c.Start(c.ctx()))
 	c.check(c.postLines(c.ctx(), c.leader(), "wind power=1 1767225600000000000"))
-	c.keelson("policy", "rollup", "wind", "--into", "wind_1d", "--window", "1d")
+	c.keelson("policy", "rollup", "wind", "--into", "wind_1d", "--window", "1d", "--integral", "power")
 	c.keelson("policy", "retention", "sun", "9d")
 	before, file := c.keelson("policy", "export"), filepath.Join(t.TempDir(), "policies.yaml")
 	apply := func(text string, flags ...string) outcome {
@@ -31,10 +31,18 @@ func TestAPolicyFileIsAppliedBehindTheGuardRailsAndUndone(t *testing.T) {
 	}
 
 	apply("tables: [{name: wind}]").expect(t, 1, "cleared", "--yes")
-	apply("tables: [{name: wind, retention: 1h, rollups: [{into: wind_1d, window: 1d}]}]").expect(t, 1, "large change")
+	apply("tables: [{name: wind, retention: 1h, rollups: [{into: wind_1d, window: 1d, integral: [power]}]}]").expect(t, 1, "large change")
+	apply("tables: [{name: wind, rollups: [{into: wind_1d, window: 1d}]}]").expect(t, 1, "stops keeping an integral")
+	apply(before).expect(t, 0, "The cluster has the policies of the file")
 	apply("tables: [{name: sun, retention: 1h}]", "--dry-run").expect(t, 0, "~ sun: keep 1h, in place of keep 9d")
 	apply("tables: [{name: sun, retention: 1h, rollups: [{into: wind, window: 1h}]}]").expect(t, 1, "Applied 0 of 2 changes")
 	unchanged("refusals")
+
+	swapped := "tables: [{name: wind, rollups: [{into: wind_1d, window: 1d, percentiles: [power]}]}]"
+	apply(swapped, "--yes").expect(t, 0, "Applied 1 of 1")
+	apply(swapped).expect(t, 0, "The cluster has the policies of the file")
+	apply(before, "--yes").expect(t, 0, "Applied 1 of 1")
+	unchanged("a file and the earlier one")
 
 	applied := apply(`tables: [{name: wind, retention: 1h}, {name: sun}, {name: "*", retention: 1d, rollups: [{into: "*_1h", window: 1h}]}]`, "--yes").expect(t, 0, "Applied 5 of 5")
 	c.keelson("undo", "--yes", regexp.MustCompile(`keelson undo ([\d,]+)`).FindStringSubmatch(applied.err)[1])

@@ -86,15 +86,20 @@ func (c *policyApply) read(input io.Reader) (policyFile, error) {
 
 // warning is empty if the edits need no question.
 func (c *policyApply) warning(steps []applied) string {
-	switch {
-	case c.Erase:
-		return "These changes are final at once, and cannot be undone."
-	case slices.ContainsFunc(steps, func(step applied) bool { return step.impact.GetLarge() }):
-		return "That is a large change."
-	case slices.ContainsFunc(steps, func(step applied) bool { return step.phase == clearingRollups }):
-		return "A rollup that is cleared counts no more points, and they expire without it."
+	var warnings []string
+	warnIf := func(holds func(applied) bool, warning string) {
+		if slices.ContainsFunc(steps, holds) {
+			warnings = append(warnings, warning)
+		}
 	}
-	return ""
+	warnIf(func(a applied) bool { return a.impact.GetLarge() }, "That is a large change.")
+	warnIf(func(a applied) bool { return a.phase == clearingRollups }, "A rollup that is cleared counts no more points, and they expire without it.")
+	warnIf(func(a applied) bool { return a.phase == settingRollups && a.forgotten() != nil },
+		"A rollup stops keeping an integral, states or percentiles, which nothing can recover once the points have expired.")
+	if c.Erase {
+		warnings = append(warnings, "Its retentions and clearings are final at once, and cannot be undone.")
+	}
+	return strings.Join(warnings, " ")
 }
 
 func (c *policyApply) carryOut(ctx context.Context, s *session, out io.Writer, steps []applied) (err error) {
@@ -156,6 +161,7 @@ func (a *applied) order(ctx context.Context, s *session, erase bool) (err error)
 	default:
 		answer, err = call(ctx, s, s.Maintenance.SetRollup, &api.SetRollupRequest{
 			Id: id, Table: a.table, Into: p.Into, Window: p.Window, Delay: p.Delay, From: p.From, Spec: p.Spec, IfIndex: ifIndex,
+			Details: p.Details, Forget: a.forgotten(),
 		})
 	}
 	a.index = answer.GetIndex()
@@ -199,7 +205,8 @@ func offerUndoOfAll(ctx context.Context, s *session, saved []applied) {
 	}
 	_ = eachStep(saved, func(step *applied) error {
 		listed, _ := call(ctx, s, s.Maintenance.ListOrders, &api.ListOrdersRequest{Index: step.index})
-		if !slices.ContainsFunc(listed.GetOrders(), func(o *api.Order) bool { return o.Index == step.index && o.UndoUntil != nil }) {
+		stood := step.index == step.old.GetIndex() // The order has changed nothing, and the index is an earlier one's.
+		if stood || !slices.ContainsFunc(listed.GetOrders(), func(o *api.Order) bool { return o.Index == step.index && o.UndoUntil != nil }) {
 			step.index = 0
 		}
 		return nil

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -109,7 +110,7 @@ func (t fileTable) policies() (all []*api.Policy) {
 		all = append(all, &api.Policy{Kind: "retention", Table: t.Name, Keep: durationpb.New(time.Duration(*t.Retention))})
 	}
 	for _, r := range t.Rollups {
-		p := &api.Policy{Kind: "rollup", Table: t.Name, Into: r.Into, Window: durationpb.New(time.Duration(r.Window)), Delay: durationpb.New(time.Duration(r.Delay)), Spec: r.Spec}
+		p := &api.Policy{Kind: "rollup", Table: t.Name, Into: r.Into, Window: durationpb.New(time.Duration(r.Window)), Delay: durationpb.New(time.Duration(r.Delay)), Spec: r.Spec, Details: r.details()}
 		if r.From != nil {
 			p.From = timestamppb.New(*r.From)
 		}
@@ -123,8 +124,27 @@ func fulfils(old, wanted *api.Policy) bool {
 	return old.Keep.AsDuration() == wanted.Keep.AsDuration() &&
 		old.Window.AsDuration() == wanted.Window.AsDuration() &&
 		old.Delay.AsDuration() == wanted.Delay.AsDuration() &&
+		proto.Equal(old.Details, wanted.Details) &&
 		(wanted.From == nil || old.From != nil && startsIn(old.From.AsTime(), wanted.From.AsTime(), old.Window.AsDuration())) &&
 		(wanted.Spec == "" || wanted.Spec == old.Spec)
+}
+
+// without returns, in order, those of some details that the others lack, or nil.
+func without(details, others *api.Details) *api.Details {
+	rest := func(of func(*api.Details) []string) []string {
+		fields := slices.Compact(slices.Sorted(slices.Values(of(details))))
+		return slices.DeleteFunc(fields, func(field string) bool { return slices.Contains(of(others), field) })
+	}
+	left := &api.Details{Integral: rest((*api.Details).GetIntegral), States: rest((*api.Details).GetStates), Percentiles: rest((*api.Details).GetPercentiles)}
+	if proto.Size(left) == 0 {
+		return nil
+	}
+	return left
+}
+
+// forgotten returns the details that a rollup is to stop keeping, or nil.
+func (e policyEdit) forgotten() *api.Details {
+	return without(e.old.GetDetails(), e.wanted.GetDetails())
 }
 
 // startsIn reports whether two times are in one window. Windows count from 1970.

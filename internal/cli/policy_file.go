@@ -37,6 +37,15 @@ type fileRollup struct {
 	Delay  fileSpan   `json:"delay,omitempty" yaml:"delay,omitempty"`
 	From   *time.Time `json:"from,omitempty" yaml:"from,omitempty"`
 	Spec   string     `json:"spec,omitempty" yaml:"spec,omitempty"`
+
+	Integral    []string `json:"integral,omitempty" yaml:"integral,omitempty,flow"`
+	States      []string `json:"states,omitempty" yaml:"states,omitempty,flow"`
+	Percentiles []string `json:"percentiles,omitempty" yaml:"percentiles,omitempty,flow"`
+}
+
+// details returns nil for none.
+func (r fileRollup) details() *api.Details {
+	return without(&api.Details{Integral: r.Integral, States: r.States, Percentiles: r.Percentiles}, nil)
 }
 
 // fileSpan is a duration, as the flags take it.
@@ -74,7 +83,8 @@ var yamlWords = strings.NewReplacer(
 	"yaml: unmarshal errors:\n  ", "", "yaml: ", "", "\n  ", "; ",
 	"in type cli.policyFile", "here: the only key is tables",
 	"in type cli.fileTable", "in a table, which has name, retention, stripe and rollups",
-	"in type cli.fileRollup", "in a rollup, which has into, window, delay, from and spec",
+	"in type cli.fileRollup", "in a rollup, which has into, window, delay, from, spec, integral, states and percentiles",
+	"into []string", "here: put the fields in brackets, as in [power]",
 	"into cli.policyFile", "here: the file begins with tables:",
 	"into []cli.fileTable", "here: each table begins with - name:", "into cli.fileTable", "here: each table begins with - name:",
 	"into []cli.fileRollup", "here: each rollup begins with - into:", "into cli.fileRollup", "here: each rollup begins with - into:",
@@ -101,6 +111,11 @@ func (f policyFile) validate() error {
 				return fmt.Errorf("%q is the target of two rollups, of %q and of %q", r.Into, other, t.Name)
 			}
 			sources[r.Into] = t.Name
+		}
+	}
+	for _, t := range f.Tables {
+		if sources[t.Name] != "" && slices.ContainsFunc(t.Rollups, func(r fileRollup) bool { return r.details() != nil }) {
+			return fmt.Errorf("%q is a rollup, so those above it inherit its integral, states and percentiles: name them only on the rollup of the raw table", t.Name)
 		}
 	}
 	return nil
@@ -148,6 +163,7 @@ func policyFileOf(listed *api.ListPoliciesResponse) policyFile {
 
 func fileRollupOf(p *api.Policy) fileRollup {
 	r := fileRollup{Into: p.Into, Window: fileSpan(p.Window.AsDuration()), Delay: fileSpan(p.Delay.AsDuration()), Spec: p.Spec}
+	r.Integral, r.States, r.Percentiles = p.Details.GetIntegral(), p.Details.GetStates(), p.Details.GetPercentiles()
 	if p.From != nil {
 		r.From = new(p.From.AsTime())
 	}

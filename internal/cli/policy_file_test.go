@@ -38,7 +38,7 @@ func TestAnExportDiffersFromNothing(t *testing.T) {
 	for i, name := range []string{"*", "null", "007", "yes", "a: b", "#c", " padded ", `"quoted"`, "Ünï", "1e3", "2026-01-01", "- x"} {
 		from := time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
 		file.Tables = append(file.Tables, fileTable{Name: name, Retention: new(fileSpan(day*time.Duration(i) + 1500*time.Millisecond)), Stripe: name, Rollups: []fileRollup{
-			{Into: name + " ", Window: fileSpan(90 * time.Minute), Delay: fileSpan(i), From: &from, Spec: "SELECT 1\n  FROM x \n"},
+			{Into: name + " ", Window: fileSpan(90 * time.Minute), Delay: fileSpan(i), From: &from, Integral: []string{name, "kw"}, States: []string{name}, Percentiles: []string{"a, b"}, Spec: "SELECT 1\n  FROM x \n"},
 		}})
 	}
 	var text bytes.Buffer
@@ -74,17 +74,19 @@ tables:
 
 func TestAFaultyPolicyFileIsRefusedWithItsCause(t *testing.T) {
 	for text, cause := range map[string]string{
-		"":                                                  "lists no table",
-		"- name: a":                                         "begins with tables:",
-		"tables:\n  a: {retention: 1d}":                     "each table begins with - name:",
-		"tables:\n- name: a\n  retension: 1d":               "line 3: field retension not found in a table",
-		"tables:\n- name: a\n  retention: 30":               `line 3: "30" is not a duration`,
-		"tables:\n- name: a\n  retention: 6M":               "minutes or months",
-		"tables:\n- name: a\n  retention: 0":                "leave that out",
-		"tables:\n- name: *\n":                              "needs quotes",
-		"tables:\n- name: a\n- name: a":                     "listed twice",
-		"tables:\n- retention: 1d":                          "table is empty",
-		"tables: []\n---\ntables: [{name: a}]":              "second document",
+		"":                                     "lists no table",
+		"- name: a":                            "begins with tables:",
+		"tables:\n  a: {retention: 1d}":        "each table begins with - name:",
+		"tables:\n- name: a\n  retension: 1d":  "line 3: field retension not found in a table",
+		"tables:\n- name: a\n  retention: 30":  `line 3: "30" is not a duration`,
+		"tables:\n- name: a\n  retention: 6M":  "minutes or months",
+		"tables:\n- name: a\n  retention: 0":   "leave that out",
+		"tables:\n- name: *\n":                 "needs quotes",
+		"tables:\n- name: a\n- name: a":        "listed twice",
+		"tables:\n- retention: 1d":             "table is empty",
+		"tables: []\n---\ntables: [{name: a}]": "second document",
+		"tables: [{name: a, rollups: [{into: b, window: 1m, integral: kw}]}]":                                             "in brackets",
+		"tables: [{name: a, rollups: [{into: b, window: 1m}]}, {name: b, rollups: [{into: c, window: 1h, states: [s]}]}]": "inherit",
 		"tables: []\n---\n- name: a":                        "second document",
 		"tables: [{name: a, retention: 1d, retention: 2d}]": "already defined",
 		"tables: [{name: a, rollups: [{into: b}]}]":         "needs into and window",
