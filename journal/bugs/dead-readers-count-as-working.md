@@ -10,10 +10,10 @@
 
 **Cost.** Such a dead member also keeps its place among the 2,000 of its host until a term has lasted 30 s.
 
-**What is left.** Both are known issues, and neither was tried, for lack of time.
+**Two more of its kind** were fixed later.
 
-- A writer that has restarted never had a report of those that died earlier (`TestAWriterThatHasRestartedReportsADeadReaderSilent`).
-- The same tester found the reverse. A join cancels only a loss that is already recorded, which takes 30 s, so a quicker replacement under a new name cancels nothing (`TestAReaderThatIsReplacedAtOnceIsNotLost`).
-  The leader could leave such a member out of an enrolment's `Silent`, if it matched each silent member with one later join.
+- A writer that had restarted had no report of those that died earlier. It now reports them silent since it first missed them (`TestAWriterThatHasRestartedReportsADeadReaderSilent`).
+- The same tester found the reverse. A join cancelled only a loss that was already recorded, which takes 30 s, so a quicker replacement under a new name cancelled nothing.
+  Each writer now pairs a silent member with one later join of its role, and the leader records no loss for it (`TestAReaderThatIsReplacedAtOnceIsNotLost`). A leader that has restarted in those 30 s has not seen the join, and still records one.
 
 **Test.** `TestADeadReaderIsReportedSilentForAsLongAsItIsAMember`.

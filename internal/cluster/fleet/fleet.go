@@ -36,6 +36,8 @@ type Fleet struct {
 	// reports and census are replaced, never changed, since Status hands them out.
 	reports map[uint64]roster.Report
 	census  map[model.Role]roster.Census
+	// missedSince has the members of which this writer has no report.
+	missedSince map[uint64]time.Duration
 }
 
 type learner struct {
@@ -53,6 +55,9 @@ type learner struct {
 	// leaving is its own word, and final. removed is an operator's, and lasts until it is heard again:
 	// one that was only frozen serves on, and so must be a member again.
 	leaving, removed bool
+	// joined is set if this writer has seen it join. replaces and replaced mark the two of a pair: see losses.go.
+	joined, replaces, replaced bool
+	joinedAt                   time.Duration
 }
 
 // New returns an empty Fleet, which times the reports by the clock that now points to.
@@ -84,8 +89,12 @@ func (f *Fleet) Attend(members roster.Roster, m roster.Member, source string, as
 	l.Member, l.fed, l.heard, l.leaving, l.removed = m, true, *f.now, l.leaving || ask.GetLeaving(), false
 	l.applied, l.staleness, l.build = ask.GetApplied(), time.Duration(ask.GetStaleness()), ask.GetBuild().Model()
 	l.condition, l.zone = ask.GetCondition().Model(), ask.ValidZone()
-	if _, member := members.Member(m.ID); member == l.leaving && f.byID[m.ID] != nil {
+	_, member := members.Member(m.ID)
+	if member == l.leaving && f.byID[m.ID] != nil {
 		f.changed = true
+	}
+	if !member {
+		f.noteJoin(l, members)
 	}
 }
 
@@ -129,9 +138,11 @@ func (f *Fleet) Attendance(members roster.Roster) *peerpb.Attendance {
 	if f.changed = false; full {
 		f.nextAttendance = now + attendanceInterval
 		f.forgetSilent(members)
+		f.pairReplacements(members)
 	}
 	attendance := &peerpb.Attendance{}
 	f.reports, f.census = make(map[uint64]roster.Report, len(f.byID)), map[model.Role]roster.Census{}
+	f.reportUnheard(members)
 	for _, id := range slices.Sorted(maps.Keys(f.byID)) {
 		l := f.byID[id]
 		f.reports[id] = roster.Report{Live: f.attending(l), Silence: now - l.heard, Applied: l.applied, Staleness: l.staleness, Build: l.build, Condition: l.condition, Zone: l.zone}
@@ -158,7 +169,7 @@ func (f *Fleet) Attendance(members roster.Roster) *peerpb.Attendance {
 }
 
 // Receive takes another writer's Attendance.
-func (f *Fleet) Receive(m *peerpb.Attendance) {
+func (f *Fleet) Receive(members roster.Roster, m *peerpb.Attendance) {
 	for i, p := range m.GetReports() {
 		l, report := f.learnerFrom(p.GetId(), originAt(m.GetReportOrigins(), i)), p.Model()
 		if heard := *f.now - report.Silence; heard >= l.heard {
@@ -169,6 +180,7 @@ func (f *Fleet) Receive(m *peerpb.Attendance) {
 	for i, p := range m.GetJoining() {
 		l := f.learnerFrom(p.GetId(), originAt(m.GetJoiningOrigins(), i))
 		l.Member, l.fed, l.heard, l.staleness, l.removed = roster.MemberFromProto(p), false, *f.now, model.UnknownStaleness, false
+		f.noteJoin(l, members)
 	}
 	for _, id := range m.GetLeaving() {
 		f.learner(id).leaving = true
@@ -198,7 +210,7 @@ func (f *Fleet) Enrolment(members roster.Roster, led time.Duration) *logpb.Enrol
 	for _, m := range members.Members {
 		if m.Role != model.Writer && f.gone(f.byID[m.ID], led, attending[m.Name]) {
 			enrol.Remove = append(enrol.Remove, m.ID)
-			if l := f.byID[m.ID]; !attending[m.Name] && (l == nil || !l.leaving && !l.removed) {
+			if l := f.byID[m.ID]; !attending[m.Name] && (l == nil || !l.leaving && !l.removed && !l.replaced) {
 				enrol.Silent = append(enrol.Silent, m.ID)
 			}
 		}

@@ -31,7 +31,7 @@ func TestMadeUpReadersKeepNobodyOutOfTheRoster(t *testing.T) {
 				for _, c := range callers {
 					follower.Attend(members, c.Member, c.host, &peerpb.Ask{})
 				}
-				leader.Receive(follower.Attendance(members))
+				leader.Receive(members, follower.Attendance(members))
 				if enrol := leader.Enrolment(members, now); enrol != nil {
 					var err error
 					members, err = members.Apply(&logpb.RosterCommand{Change: &logpb.RosterCommand_Enrol{Enrol: enrol}}, model.Position{}, false)

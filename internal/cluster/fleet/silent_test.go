@@ -1,12 +1,10 @@
 package fleet
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
@@ -65,19 +63,41 @@ func TestAWriterThatHasRestartedReportsADeadReaderSilent(t *testing.T) {
 	w := watchAReader(t)
 	w.Fleet = New(w.now)
 	w.pass(10*time.Minute, expireAfter/2)
-	var wrong error
-	if w.Reports()[reader.ID].Silence == 0 {
-		wrong = errors.New("it has no report, which the status takes for no silence")
+	if report := w.Reports()[reader.ID]; report.Live || report.Silence != 10*time.Minute-attendanceInterval {
+		t.Errorf("its report is %+v", report)
 	}
-	known.Bug(t, wrong)
+	if w.pass(time.Second, expireAfter/2, reader); !w.Reports()[reader.ID].Live {
+		t.Errorf("once it is back, its report is %+v", w.Reports()[reader.ID])
+	}
 }
 
 func TestAReaderThatIsReplacedAtOnceIsNotLost(t *testing.T) {
 	w := watchAReader(t)
 	w.pass(2*expireAfter, time.Hour, replacement)
-	var wrong error
 	if len(w.members.Lost) > 0 {
-		wrong = errors.New("it counts as lost, though another has joined since it fell silent")
+		t.Error("it counts as lost, though another has joined since it fell silent")
 	}
-	known.Bug(t, wrong)
+}
+
+func TestAJoinMakesUpForOneLossOfItsRoleBeforeIt(t *testing.T) {
+	second := roster.Member{ID: 4, Name: "second", Role: model.Reader, Address: "second:7401"}
+	namesake := roster.Member{ID: 5, Name: second.Name, Role: model.Reader, Address: second.Address}
+	compactor := roster.Member{ID: 6, Name: "compactor", Role: model.Compactor, Address: "compactor:7401"}
+	// In each, the reader dies, and the last learner to join must not count as its replacement too.
+	for name, happen := range map[string]func(*watcher) (last roster.Member){
+		"two die":       func(w *watcher) roster.Member { w.pass(time.Second, time.Hour, reader, second); return replacement },
+		"one restarts":  func(w *watcher) roster.Member { w.pass(time.Second, time.Hour, reader, second); return namesake },
+		"another role":  func(*watcher) roster.Member { return compactor },
+		"joined before": func(w *watcher) roster.Member { w.pass(5*time.Second, time.Hour, reader, second); return second },
+		"one was lost": func(w *watcher) roster.Member {
+			w.pass(time.Second, time.Hour, reader, second)
+			w.pass(2*expireAfter, time.Hour, reader)
+			return replacement
+		},
+	} {
+		w := watchAReader(t)
+		if w.pass(2*expireAfter, time.Hour, happen(w)); len(w.members.Lost) != 1 {
+			t.Errorf("%s: the lost are %v", name, w.members.Lost)
+		}
+	}
 }

@@ -28,7 +28,7 @@ func SupportIn(status *api.GetStatusResponse) (s Support) {
 		switch live, build := m.Report.GetLive(), m.Report.GetBuild(); {
 		case m.Voter && (!live || m.Report.Leaving):
 			s.downVoters = append(s.downVoters, m.Name)
-		case m.Report == nil:
+		case neverHeard(m.Report):
 			s.unheard = append(s.unheard, m.Name)
 		case !live, build.GetNewestLevel() >= status.NewestLevel:
 		case m.Voter:
@@ -40,6 +40,11 @@ func SupportIn(status *api.GetStatusResponse) (s Support) {
 		}
 	}
 	return s
+}
+
+// neverHeard is true also of a report that tells only for how long a writer has missed a member.
+func neverHeard(r *api.Report) bool {
+	return r == nil || !r.Live && r.Build == nil && r.Staleness == nil && r.AppliedIndex == 0
 }
 
 // HeardAll reports whether there is news of every member.
