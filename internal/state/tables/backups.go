@@ -37,9 +37,31 @@ func (v *View) ListTables(list []uint64, tables iter.Seq[string]) []uint64 {
 func (s *State) addHold(order *logpb.Order, env jobs.Env) error {
 	hold := order.GetHold()
 	if len(hold.Tables) > 0 {
-		hold.Tables = s.ListTables(hold.Tables, env.Catalog.Tables())
+		names := slices.AppendSeq(s.deletedFromSince(hold.Index), env.Catalog.Tables())
+		hold.Tables = s.ListTables(hold.Tables, slices.Values(names))
 	}
 	return s.garbage.AddHold(hold, order.By, env)
+}
+
+// deletedFromSince returns the tables that a delete or a drop after an index has reached, and may have emptied.
+func (v *View) deletedFromSince(index uint64) (names []string) {
+	for erasure := range v.Erasures() {
+		if erasure.Finished != 0 && erasure.Finished <= index {
+			break
+		}
+		if erasure.Delete.Index > index {
+			names = append(names, tablesReached(erasure)...)
+		}
+	}
+	return names
+}
+
+func tablesReached(erasure *logpb.Erasure) []string {
+	names := []string{erasure.Table, cmp.Or(erasure.Record.GetRaw(), erasure.Table)}
+	for _, part := range erasure.Parts {
+		names = append(names, part.Table)
+	}
+	return names
 }
 
 // HoldsOn returns the holds that may keep an object of some tables, which had left the catalog by an index.
@@ -49,13 +71,7 @@ func (v *View) HoldsOn(tables []string, index uint64, clock jobs.Clock) []*logpb
 
 // HoldsOver returns the holds that may keep an object with rows of a finished delete, other than an adopted original.
 func (v *View) HoldsOver(erasure *logpb.Erasure, clock jobs.Clock) []*logpb.Hold {
-	tables := []string{erasure.Table, cmp.Or(erasure.Record.GetRaw(), erasure.Table)}
-	for _, part := range erasure.Parts {
-		tables = append(tables, part.Table)
-	}
-	return slices.DeleteFunc(v.HoldsBefore(erasure.Finished, clock), func(h *logpb.Hold) bool {
-		return h.At < erasure.Delete.At && !v.mayKeep(h, tables) // An earlier delete may have emptied a table that is not listed.
-	})
+	return v.HoldsOn(tablesReached(erasure), erasure.Finished, clock)
 }
 
 // mayKeep is true of any hold from a history that a restore has ended, since that keeps objects by their age.
