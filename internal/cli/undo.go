@@ -107,7 +107,7 @@ func printPlannedUndo(out io.Writer, verb string, undo *api.UndoResponse) {
 func warnOfLoss(out io.Writer, undo *api.UndoResponse) {
 	for _, t := range undo.Tables {
 		if t.Expiring.GetFiles() > 0 {
-			fmt.Fprintf(out, "Warning: %s then keeps %s, so up to %s will expire.\n", printable(t.Table), formatDuration(t.Keep.AsDuration()), count(t.Expiring.Rows, "row"))
+			fmt.Fprintf(out, "Warning: %s then keeps %s, so up to %s will expire. A longer retention within the undo window shows them again.\n", printable(t.Table), formatDuration(t.Keep.AsDuration()), count(t.Expiring.Rows, "row"))
 		}
 	}
 }

@@ -20,7 +20,7 @@ func (r *Restore) keepUndoWindows() {
 		id, deletes := ids[order.Index]
 		mayBeRepeated := deletes && !slices.Contains(r.Undone, order.Index)
 		stands := deletes && open[id] || !mayBeRepeated && p.isRevocable(order.Index)
-		if !stands && !slices.Contains(p.undone, order.Index) {
+		if !stands && !order.Undone && !slices.Contains(p.undone, order.Index) {
 			r.Final = append(r.Final, order.Index)
 		}
 	}

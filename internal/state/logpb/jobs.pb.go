@@ -1068,8 +1068,11 @@ type Revocable struct {
 	Before   []*TableRecord    `protobuf:"bytes,12,rep,name=before,proto3" json:"before,omitempty"`
 	Standing []*StandingDelete `protobuf:"bytes,13,rep,name=standing,proto3" json:"standing,omitempty"`
 	// The earliest time at which rows have changed in its tables since.
-	WrittenFrom   *int64                `protobuf:"varint,14,opt,name=written_from,json=writtenFrom,proto3,oneof" json:"written_from,omitempty"`
-	Obstacles     []*Revocable_Obstacle `protobuf:"bytes,15,rep,name=obstacles,proto3" json:"obstacles,omitempty"`
+	WrittenFrom *int64                `protobuf:"varint,14,opt,name=written_from,json=writtenFrom,proto3,oneof" json:"written_from,omitempty"`
+	Obstacles   []*Revocable_Obstacle `protobuf:"bytes,15,rep,name=obstacles,proto3" json:"obstacles,omitempty"`
+	// Set of a retention that has been undone, and had kept more than the one before. It is then the policy, and the record
+	// stays only so that the rows which it has kept are veiled for another window.
+	Undone        bool `protobuf:"varint,16,opt,name=undone,proto3" json:"undone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1207,6 +1210,13 @@ func (x *Revocable) GetObstacles() []*Revocable_Obstacle {
 		return x.Obstacles
 	}
 	return nil
+}
+
+func (x *Revocable) GetUndone() bool {
+	if x != nil {
+		return x.Undone
+	}
+	return false
 }
 
 type Span struct {
@@ -6237,7 +6247,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x06record\x18\xe2\x03 \x01(\v2\x1c.keelson.log.v1.DeleteRecordR\x06record\x12\x1d\n" +
 	"\trevocable\x18\xec\x03 \x01(\bR\trevocableB\b\n" +
 	"\x06actionB\v\n" +
-	"\t_if_index\"\xdd\x05\n" +
+	"\t_if_index\"\xf5\x05\n" +
 	"\tRevocable\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x122\n" +
@@ -6254,7 +6264,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x06before\x18\f \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06before\x12:\n" +
 	"\bstanding\x18\r \x03(\v2\x1e.keelson.log.v1.StandingDeleteR\bstanding\x12&\n" +
 	"\fwritten_from\x18\x0e \x01(\x03H\x00R\vwrittenFrom\x88\x01\x01\x12@\n" +
-	"\tobstacles\x18\x0f \x03(\v2\".keelson.log.v1.Revocable.ObstacleR\tobstacles\x1a4\n" +
+	"\tobstacles\x18\x0f \x03(\v2\".keelson.log.v1.Revocable.ObstacleR\tobstacles\x12\x16\n" +
+	"\x06undone\x18\x10 \x01(\bR\x06undone\x1a4\n" +
 	"\bObstacle\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04what\x18\x02 \x01(\tR\x04what\"r\n" +

@@ -23,7 +23,7 @@ const maxObstacles = 64
 // guardsOf returns those of one table, oldest first.
 func (v *View) guardsOf(table string) (guards []*logpb.Revocable) {
 	for _, index := range v.Table(table).guards {
-		guards = append(guards, v.Revocable(index))
+		guards = append(guards, v.recordOf(index))
 	}
 	return guards
 }
@@ -118,6 +118,9 @@ func dropsRollup(guard *logpb.Revocable) bool {
 // obstruct notes that the present entry stands in the way of some orders.
 func (s *State) obstruct(guards []*logpb.Revocable, what string, env jobs.Env) {
 	for _, guard := range guards {
+		if guard.Undone {
+			continue
+		}
 		s.awaitShields(guard, env)
 		obstacle := &logpb.Revocable_Obstacle{Index: env.At.Index, What: what}
 		switch known := s.Revocable(guard.Index).Obstacles; {

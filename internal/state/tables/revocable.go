@@ -42,11 +42,19 @@ func FinalIndex(d *logpb.RowDelete) uint64 { return cmp.Or(d.FinalIndex, d.Index
 // IsRevocable reports whether the order of a delete can still be undone.
 func IsRevocable(d *logpb.RowDelete) bool { return d.FinalIndex == notFinal }
 
-// Revocables returns the orders that are not final, oldest first. The caller must not change them.
+// Revocables returns the orders that are not final, oldest first, with those that are Undone. The caller must not change them.
 func (v *View) Revocables() []*logpb.Revocable { return v.revocables }
 
 // Revocable returns nil unless the order at an index is one.
 func (v *View) Revocable(index uint64) *logpb.Revocable {
+	if record := v.recordOf(index); !record.GetUndone() {
+		return record
+	}
+	return nil
+}
+
+// recordOf is Revocable, with the records that have outlived their undo.
+func (v *View) recordOf(index uint64) *logpb.Revocable {
 	if place, found := v.placeOf(index); found {
 		return v.revocables[place]
 	}
@@ -238,7 +246,7 @@ func (s *State) CountDown(age time.Duration, archived uint64, env jobs.Env) {
 
 // finalizeEarly is an operator's order.
 func (s *State) finalizeEarly(order *logpb.Order, env jobs.Env) error {
-	record := s.Revocable(order.GetFinalize())
+	record := s.recordOf(order.GetFinalize())
 	if record == nil {
 		return s.errNotRevocable(order.GetFinalize())
 	}
@@ -266,7 +274,7 @@ func (s *State) finalizeStanding(order *logpb.Order, env jobs.Env) {
 func (s *State) Finalize(indexes []uint64, env jobs.Env) {
 	var records []*logpb.Revocable
 	for _, index := range indexes {
-		if record := s.Revocable(index); record != nil {
+		if record := s.recordOf(index); record != nil {
 			records = append(records, record)
 		}
 	}

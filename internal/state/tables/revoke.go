@@ -146,7 +146,7 @@ func (v *View) Rehearse(indexes []uint64) (all []Undoing) {
 // tablesOf returns, in order, those that some revocable orders name, and all that rollups join to them.
 func (v *View) tablesOf(indexes []uint64) (names []string) {
 	for _, index := range indexes {
-		record := v.Revocable(index)
+		record := v.recordOf(index)
 		names = append(append(names, record.Tables...), v.family(record.Table)...)
 	}
 	slices.Sort(names)
@@ -274,8 +274,14 @@ func (s *State) revoke(order *logpb.Order, env jobs.Env) error {
 	first, names := s.Revocable(indexes[0]), s.tablesOf(indexes)
 	undone := map[uint64]bool{}
 	for _, index := range slices.Backward(indexes) {
-		s.revert(s.Revocable(index), env)
-		s.close([]uint64{index}, names)
+		record := s.Revocable(index)
+		retention := s.Table(record.Table).Retention
+		s.revert(record, env)
+		if record.Kind == kindRetention && keepOf(retention) > keepOf(record.Policy) {
+			s.linger(index, retention)
+		} else {
+			s.close([]uint64{index}, names)
+		}
 		undone[index] = true
 	}
 	s.erasures = cow.Without(s.erasures, func(e *logpb.Erasure) bool { return undone[e.Delete.Index] })
@@ -291,6 +297,16 @@ func (s *State) revoke(order *logpb.Order, env jobs.Env) error {
 	}
 	order.Table, order.Action = first.Table, &logpb.Order_Undo{Undo: undo}
 	return nil
+}
+
+// linger takes a retention that has been undone in favour of a shorter one. The rows between them are only veiled, until a
+// window after the order would have been final. So this undo too destroys nothing, and to set the longer retention again repairs it.
+func (s *State) linger(index uint64, longer *logpb.Policy) {
+	record := s.amend(index)
+	record.Undone, record.Policy, record.Obstacles = true, longer, nil
+	if record.Due != 0 {
+		record.Due = spans.Plus(record.Due, record.Window)
+	}
 }
 
 func (s *State) forgetObstacles(names []string, undone map[uint64]bool) {
@@ -380,7 +396,7 @@ func (s *State) revertDrop(record *logpb.Revocable, env jobs.Env) {
 // retentionAfter returns the first change of a dropped table's retention that stays, or nil.
 func (v *View) retentionAfter(drop *logpb.Revocable) *logpb.Revocable {
 	for _, change := range v.earlierRetentions(drop.Table, notFinal) {
-		if change.Index > drop.Index {
+		if change.Index > drop.Index && !change.Undone {
 			return change
 		}
 	}
