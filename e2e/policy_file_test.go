@@ -48,5 +48,6 @@ func TestAPolicyFileIsAppliedBehindTheGuardRailsAndUndone(t *testing.T) {
 	c.keelson("undo", "--yes", regexp.MustCompile(`keelson undo ([\d,]+)`).FindStringSubmatch(applied.err)[1])
 	c.check(c.postLines(c.ctx(), c.leader(), "tide level=1"))
 	unchanged("the undo")
+	c.try("delete", "wi*", "--from", "2026-01-01", "--to", "2026-01-03", "--dry-run").expect(t, 0, "reaches no table")
 	c.try("query", "SELECT count(power) FROM wind").expect(t, 0, " 1")
 }

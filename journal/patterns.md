@@ -16,7 +16,8 @@ The mark is needed because older clusters may have policies on a table named `*`
 The first commit copies the chain whole or not at all, since a retention without its rollup loses points. Adoptions and copies from backups get nothing: a table that is copied out to repair a mistake would otherwise expire at once.
 An inherited retention cannot be undone. Many tables may begin in one entry, and an undo names an order by its entry's index.
 
-The model of points has patterns. It found no fault in 150 histories, and it finds each of three planted bugs.
+The model of points has patterns. It finds each of three planted bugs, and it found a real one once a history could restore a backup from before the table's first point.
+The restore records that the table has lost rows, and I had counted such a record as use, so the table began again with no policy. It now passes 600 histories.
 
 ## The file
 

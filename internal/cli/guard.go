@@ -47,8 +47,8 @@ func (g guard) allows(ctx context.Context, s *session, r *retriable, table, chan
 		return false, unchanged(err)
 	}
 	impacts := impactsOf(answer)
-	if !slices.ContainsFunc(impacts, func(i *api.Impact) bool { return i.GetTableFiles() > 0 }) && !strings.Contains(table, tables.Wildcard) {
-		fmt.Fprintf(s.Err, "Note: table %q has no files. `keelson files` lists the tables that do.\n", table)
+	if !slices.ContainsFunc(impacts, func(i *api.Impact) bool { return i.GetTableFiles() > 0 }) {
+		noteNoFiles(s, table, answer)
 	}
 	summary := fmt.Sprintf("%s affects %s.", change, describeImpact(impacts[0]))
 	if len(impacts) > 1 && impacts[0].Files == 0 {
@@ -80,6 +80,17 @@ func (g guard) allows(ctx context.Context, s *session, r *retriable, table, chan
 		return false, unchanged(errors.New("it was not confirmed"))
 	}
 	return true, nil
+}
+
+// noteNoFiles keeps a user from believing that a delete or a drop has reached the tables which a pattern matches.
+func noteNoFiles(s *session, table string, answer rehearsal) {
+	_, isRetention := answer.(*api.SetRetentionResponse)
+	switch {
+	case !strings.Contains(table, tables.Wildcard):
+		fmt.Fprintf(s.Err, "Note: table %q has no files. `keelson files` lists the tables that do.\n", table)
+	case !isRetention:
+		fmt.Fprintf(s.Err, "Note: table %q has no files, and this reaches no table that it matches as a pattern.\n", table)
+	}
 }
 
 // confirm has the user type a word, unless --yes was given.

@@ -45,8 +45,16 @@ func DrawPatterns(seed uint64) History {
 	shorten := func() {
 		d.say("pattern retain %s %v", pick(d, names...), pick[time.Duration](d, 1, 2, 9, 30)*time.Second)
 	}
+	goesBack := d.chance(3)
+	if goesBack { // The table may then begin twice, under other patterns.
+		d.say("backup")
+	}
 	for range 3 + d.IntN(12) {
 		pick(d, d.write, d.write, d.sleep, d.sleep, shorten, d.changeLeader, func() { d.say("disaster") })()
+	}
+	if goesBack {
+		d.say("restore old")
+		d.write()
 	}
 	for _, name := range names {
 		d.say("pattern clear %s", name)

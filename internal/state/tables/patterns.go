@@ -57,9 +57,10 @@ func (v *View) MeansPattern(table string, policy *logpb.Policy, files jobs.Liste
 }
 
 // isUnused is false once a table has anything that a pattern's policies could change or be mixed up with. It leaves the files to its caller.
+// A table that a restore has taken back to before its first rows is unused again, though it is known to have lost some.
 func (t *Table) isUnused() bool {
 	return t == blank || t.Retention == nil && t.Rollup == nil && t.Origin == "" && t.Schema == nil &&
-		len(t.Targets)+len(t.Deletes)+len(t.guards)+len(t.announced)+t.gone.Len() == 0
+		len(t.Targets)+len(t.Deletes)+len(t.guards)+len(t.announced) == 0
 }
 
 // patternFor returns the longest pattern that a new table matches, or nil.
