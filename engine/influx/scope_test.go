@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson"
+	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/patch"
@@ -99,7 +100,7 @@ func (w twins) play(d draws) {
 				c.t.Fatal(r.body)
 			}
 		}
-		c.rollUp("turbines", "fine", 5*time.Minute)
+		check(c.t, c.setDetails("turbines", "fine", 5*time.Minute, &api.Details{Integral: []string{"power"}, States: []string{"state"}, Percentiles: []string{"power"}}, nil))
 		c.rollUp("fine", "turbines_1h", time.Hour)
 		c.rollUp("masts", "turbines_of_masts", time.Hour)
 		c.awaitWhole("turbines_1h", d.end())
@@ -122,6 +123,7 @@ var prying = []string{
 	"SELECT last(*) FROM /.*/ GROUP BY *", "SELECT max(power) FROM turbines_of_masts", "SELECT max(power) FROM fine GROUP BY site",
 	"SELECT count(power) FROM turbines WHERE site = 's0' OR site != 's0'", "SELECT count(power) FROM turbines WHERE site = 's0'",
 	"SELECT count(power) FROM turbines WHERE price = ''", "SELECT count(power) FROM turbines GROUP BY * SLIMIT 1",
+	"SELECT duration_in(state, 'run', 1m) FROM turbines", "SELECT integral(power, 1h) FROM turbines GROUP BY *", "SELECT percentile(power, 90), stddev(power) FROM turbines",
 }
 
 var modelScopes = []model.Scope{
@@ -169,6 +171,21 @@ func TestAScopedAnswerIsThatOfADatabaseWithOnlyTheScopesPoints(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A file of many sparse tags spells each series whole, and has no column for the scope's tag.
+func TestAScopeHoldsAmongSparseTags(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	lines := []string{"m,farm=north,own=1 kw=1 1"}
+	for i := range 2000 {
+		lines = append(lines, fmt.Sprintf("m,farm=south,tag%d=1 kw=7 1", i), fmt.Sprintf("m,tag%d=north kw=7 1", i))
+	}
+	c.write(lines...)
+	north := c.within(model.Scope{Tags: map[string]string{"farm": "north"}})
+	north.answers("SELECT * FROM m", "m [1 north 1 1]")
+	north.answers("SHOW TAG KEYS", "m [farm] [own]")
+	north.answers("SHOW SERIES", "[m,farm=north,own=1]")
 }
 
 func TestARefusalTellsAScopeNoTimeOfAnothersPoint(t *testing.T) {
