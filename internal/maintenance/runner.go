@@ -41,6 +41,7 @@ type Runner struct {
 	comparisons *comparisons
 	folds       *plan.Folds
 	peeks       fence.Peeks
+	earlySeals  earlySeals
 }
 
 // NewRunner starts nothing.

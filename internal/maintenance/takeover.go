@@ -126,11 +126,15 @@ func (l *leader) awaitSeals(ctx context.Context, job *logpb.Job) (sealed bool) {
 	}
 }
 
-// sealOrFind is fence.Seal, and also succeeds if the bucket denies the seal, and has an object at the key.
-//
-// All maintenance waits for these seals, so a slow one is sent again early, and their repeats are not rationed like those of a table that fails.
+// sealEagerly is for the seals that all maintenance waits for. A slow one is sent again early, and their repeats are not
+// rationed like those of a table that fails.
+func (d Deps) sealEagerly(ctx context.Context, key string) (taken bool, err error) {
+	return fence.Seal(ctx, d.Bucket.As(transfer.Archive).Eager(), key)
+}
+
+// sealOrFind also succeeds if the bucket denies the seal, and has an object at the key.
 func (l *leader) sealOrFind(ctx context.Context, key string) (taken bool, err error) {
-	taken, err = fence.Seal(ctx, l.Bucket.As(transfer.Archive).Eager(), key)
+	taken, err = l.seal(ctx, key)
 	if errors.Is(err, bucket.ErrDenied) {
 		if found := l.checkContent(ctx, key); found == nil || errors.Is(found, errSealed) {
 			return true, nil

@@ -130,7 +130,8 @@ func (c *Core) forgetLeader(reason string) {
 // eligible reports whether this node could lead the next term.
 func (c *Core) eligible() bool { return c.restart.Trusted() && !c.leaving && c.quorums.Has(c.Self.ID) }
 
-func (c *Core) standing() bool { return c.raft.BasicStatus().RaftState == raft.StateCandidate }
+// Standing reports whether this node has won its pre-vote, and asks for votes.
+func (c *Core) Standing() bool { return c.raft.BasicStatus().RaftState == raft.StateCandidate }
 
 // winning reports whether this candidate waits only for the ledger, or with no rival only for its voters'
 // disks. Either may take longer than any ballot. Were it to stand again or to help a rival meanwhile, a bare
@@ -140,7 +141,7 @@ func (c *Core) winning() bool {
 		// One that knows it has lost the bucket learns nothing from a write that fails. A peer makes the next one for it,
 		// which takes longer than a first ballot lasts.
 		borrowing := c.Lead.BucketFails() && c.canBorrowBucket() && c.evidence.Wait(c.awake) < timers.MaxBallot
-		return c.standing() && (c.hasBucket() || borrowing)
+		return c.Standing() && (c.hasBucket() || borrowing)
 	}
 	// A disk that counts as dead is waited for too, if no ballot could be won without it.
 	syncing := func(p *peer) bool {
@@ -150,7 +151,7 @@ func (c *Core) winning() bool {
 	// Votes that have come may not count, so the wait has a limit once no more are being synced.
 	longest := max(timers.MaxBallot, 3*c.Lead.UsualSync()+c.Lead.RoundTrip())
 	hopeful := c.awake < c.votedAt+longest || slices.ContainsFunc(c.peers.all, syncing)
-	return c.standing() && c.opposed < c.term() && hopeful && c.quorums.Quorum(coming)
+	return c.Standing() && c.opposed < c.term() && hopeful && c.quorums.Quorum(coming)
 }
 
 // couldVote reports whether a voter would answer a new ballot. One that has restarted votes once it is cleared,

@@ -105,7 +105,7 @@ func (c *Core) step(m *raftpb.Message) {
 		_ = c.raft.Step(m) // It refuses only a response from a node that has left.
 	case m.GetTerm() != c.raft.BasicStatus().GetTerm():
 		_ = c.raft.Step(m) // A later term ends this one, and an earlier one counts for nothing.
-	case kind == raftpb.MsgAppResp && c.leading != nil, kind == raftpb.MsgVoteResp && c.standing() && c.counts(m.GetFrom()):
+	case kind == raftpb.MsgAppResp && c.leading != nil, kind == raftpb.MsgVoteResp && c.Standing() && c.counts(m.GetFrom()):
 		c.evidence.Hold(m)
 	}
 }
