@@ -23,6 +23,8 @@ type leader struct {
 	runner *Runner
 	term   Term
 	fence  *fence.Gate
+	// unsealed is held until the takeover lets this term into the head.
+	unsealed machine.Semaphore
 	// stop ends every task, with the reason.
 	stop  context.CancelCauseFunc
 	tasks machine.Group
@@ -44,6 +46,7 @@ func newLeader(w *Runner, term Term) *leader {
 		runner:      w,
 		term:        term,
 		tasks:       w.deps.Runtime.NewGroup(),
+		unsealed:    w.deps.Runtime.NewSemaphore(1),
 		collectPace: newCollectPace(),
 	}
 	l.fence = w.newGate(term, l.progress)
@@ -63,13 +66,15 @@ func (l *leader) run(ctx context.Context) error {
 	defer l.Bucket.ReadFor(0)
 	l.tasks.Go(func() { l.watch(ctx) })
 	l.tasks.Go(func() { l.ends.run(ctx) })
-	if err := l.takeOver(ctx); err != nil {
+	s := l.newScheduler()
+	openDue := func() {
+		s.planner.TakeOver(l.term.Term())
+		s.round(ctx)
+	}
+	if err := l.takeOver(ctx, openDue); err != nil {
 		return err
 	}
-	// The windows that are due are opened first. A chore that began the first swap would make them wait for a second.
-	s := l.newScheduler()
-	s.planner.TakeOver(l.term.Term())
-	s.round(ctx)
+	openDue() // A chore that began the first swap would make those windows wait for a second.
 	l.tasks.Go(func() { l.ensureGate(ctx) })
 	for _, chore := range []func(context.Context) time.Duration{l.collect, l.sweep, l.checkpoint, l.checkOriginals} {
 		l.tasks.Go(func() { l.repeat(ctx, chore) })
@@ -106,7 +111,7 @@ func (l *leader) intend(ctx context.Context, batch ...*logpb.Job) (*state.View, 
 	for _, job := range batch {
 		l.own(job.Id)
 	}
-	intent := &logpb.Intent{Term: l.term.Term(), Nonce: l.fence.Nonce(), Jobs: batch, Each: len(batch) > 1}
+	intent := &logpb.Intent{Term: l.term.Term(), Nonce: l.fence.Nonce(), Jobs: batch, Each: len(batch) > 1, BesideOld: l.opensBesideOld()}
 	view, err := l.commit(ctx, &logpb.JobsCommand{Change: &logpb.JobsCommand_Intent{Intent: intent}})
 	if err != nil {
 		for _, job := range batch {
@@ -139,6 +144,10 @@ func (l *leader) carryOut(ctx context.Context, view *state.View, id []byte, gate
 }
 
 func (l *leader) passGate(ctx context.Context, index uint64) error {
+	if err := l.unsealed.Acquire(ctx); err != nil {
+		return err
+	}
+	l.unsealed.Release()
 	err := l.fence.Pass(ctx, index)
 	if err != nil {
 		l.stop(err)

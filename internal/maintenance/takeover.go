@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/fence"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -21,7 +22,12 @@ import (
 //
 // It costs one round trip, since the keys are sealed while the head is read. A seal need not wait
 // for the head: once an entry of this term is committed, an old job cannot land, and none can open.
-func (l *leader) takeOver(ctx context.Context) error {
+//
+// Meanwhile it has the windows of old rollups opened again, so that no commit lies between the seals and the swap.
+func (l *leader) takeOver(ctx context.Context, openDue func()) error {
+	if err := l.unsealed.Acquire(ctx); err != nil {
+		return err
+	}
 	if err := l.runner.awaitProbe(ctx, l.progress); err != nil {
 		return err
 	}
@@ -32,11 +38,29 @@ func (l *leader) takeOver(ctx context.Context) error {
 	for _, job := range old {
 		l.own(job.Id)
 	}
+	opening := l.Runtime.NewGroup()
+	defer opening.Wait()
+	if l.opensBesideOld() {
+		opening.Go(func() {
+			if _, err := l.fence.Inspect(ctx); err == nil { // sealAll meets any error
+				openDue()
+			}
+		})
+	}
 	if unsealed := l.sealAll(ctx, old); len(unsealed) > 0 {
 		l.shutOut(ctx, unsealed)
 	}
+	if ctx.Err() == nil {
+		l.unsealed.Release()
+	}
 	l.awaitClosed(ctx, old)
 	return context.Cause(ctx)
+}
+
+// opensBesideOld reports whether a rollup of an earlier term is open, and the log lets a job open beside it.
+func (l *leader) opensBesideOld() bool {
+	view := l.Replica.View()
+	return view.Level() >= level.Seven && slices.ContainsFunc(view.Jobs().Open(), func(job *logpb.Job) bool { return jobs.IsOldRollup(job, l.term.Term()) })
 }
 
 // awaitClosed gives the old jobs a moment to close, so that their work shares the first swap. If the log is slower

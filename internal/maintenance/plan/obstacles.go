@@ -32,8 +32,7 @@ func (o *obstacles) update(view *state.View, kind jobs.Kind, since uint64) (free
 	o.updates++
 	clock := jobs.Clock(view.Clock())
 	for _, job := range view.Jobs().Open() {
-		closing := job.Kind == jobs.Rollup && job.Term < since
-		if job.Kind == kind && !closing {
+		if job.Kind == kind && !jobs.IsOldRollup(job, since) {
 			o.see(job)
 		}
 	}

@@ -111,8 +111,7 @@ func New(executor model.Streamer, folds *Folds) *Planner {
 	return p
 }
 
-// TakeOver says that the ends of all jobs from before a term are on their way into the log. The next plan then has
-// their windows too, so that its intent can share a commit with those ends.
+// TakeOver says that the rollups from before a term will not be in the way of the next intent, so the next plan has their windows too.
 func (p *Planner) TakeOver(term uint64) { p.tookOver = term }
 
 // Next returns jobs to open, each of which must be passed to End in time. If again is set, there may be

@@ -53,16 +53,23 @@ func Collide(a, b *logpb.Job) bool {
 		(a.Kind != Delete || a.Cause == b.Cause)
 }
 
+// IsOldRollup reports whether a job is a rollup from before a term.
+func IsOldRollup(job *logpb.Job, term uint64) bool { return job.Kind == Rollup && job.Term < term }
+
 // Intend opens those of a leader's jobs that pass the check of their kind, and remembers the intent for the head that will name it.
 func (s *State) Intend(intent *logpb.Intent, env Env, check func(*logpb.Job, Env) error) error {
 	if err := CheckTerm(intent.GetTerm(), env); err != nil {
 		return err
 	}
+	var since uint64
+	if intent.GetBesideOld() {
+		since = env.At.Term
+	}
 	if intent.GetEach() {
 		for _, job := range intent.GetJobs() {
-			_ = s.openAll([]*logpb.Job{job}, env, check) // the leader sees that it is not open
+			_ = s.openAll([]*logpb.Job{job}, since, env, check) // the leader sees that it is not open
 		}
-	} else if err := s.openAll(intent.GetJobs(), env, check); err != nil {
+	} else if err := s.openAll(intent.GetJobs(), since, env, check); err != nil {
 		return err
 	}
 	earlier := s.intents
@@ -75,7 +82,7 @@ func (s *State) Intend(intent *logpb.Intent, env Env, check func(*logpb.Job, Env
 
 // Claim opens a compactor's job. It belongs to no term, so it survives a change of leader.
 func (s *State) Claim(claim *logpb.Job, env Env) error {
-	return s.openAll([]*logpb.Job{claim}, env, func(job *logpb.Job, env Env) error {
+	return s.openAll([]*logpb.Job{claim}, 0, env, func(job *logpb.Job, env Env) error {
 		if job.Kind != Compaction || job.Into != "" || len(job.Inputs) > 0 {
 			return model.Refuse(model.Invalid, "only a compaction can be claimed")
 		}
@@ -84,7 +91,8 @@ func (s *State) Claim(claim *logpb.Job, env Env) error {
 	})
 }
 
-func (s *State) openAll(batch []*logpb.Job, env Env, check func(*logpb.Job, Env) error) error {
+// openAll lets the jobs collide with the rollups of terms before since.
+func (s *State) openAll(batch []*logpb.Job, since uint64, env Env, check func(*logpb.Job, Env) error) error {
 	open := slices.Clip(s.open)
 	for _, job := range batch {
 		if len(job.GetId()) != len(model.ID{}) || job.MinTime > job.MaxTime {
@@ -93,7 +101,7 @@ func (s *State) openAll(batch []*logpb.Job, env Env, check func(*logpb.Job, Env)
 		if err := check(job, env); err != nil {
 			return err
 		}
-		if err := checkFits(job, open, maxOpenAt(env.Level)); err != nil {
+		if err := checkFits(job, open, since, maxOpenAt(env.Level)); err != nil {
 			return err
 		}
 		if err := reserve(job, env.Catalog); err != nil {
@@ -114,10 +122,10 @@ func maxOpenAt(at level.Level) int {
 	return MaxOpen
 }
 
-func checkFits(job *logpb.Job, open []*logpb.Job, limit int) error {
+func checkFits(job *logpb.Job, open []*logpb.Job, since uint64, limit int) error {
 	ofKind := 0
 	for _, other := range open {
-		if bytes.Equal(job.Id, other.Id) || Collide(job, other) {
+		if bytes.Equal(job.Id, other.Id) || Collide(job, other) && !IsOldRollup(other, since) {
 			return model.Refuse(model.Conflict, "a %s by %s is open over the same work", KindName(other.Kind), other.Node)
 		}
 		if other.Kind == job.Kind {

@@ -2030,7 +2030,9 @@ type Intent struct {
 	Nonce uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Jobs  []*Job `protobuf:"bytes,3,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	// A job that is refused is left out. Otherwise it refuses them all.
-	Each          bool `protobuf:"varint,4,opt,name=each,proto3" json:"each,omitempty"`
+	Each bool `protobuf:"varint,4,opt,name=each,proto3" json:"each,omitempty"`
+	// From level 7: the jobs collide with no rollup of an earlier term, since that can no longer land.
+	BesideOld     bool `protobuf:"varint,610,opt,name=beside_old,json=besideOld,proto3" json:"beside_old,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2089,6 +2091,13 @@ func (x *Intent) GetJobs() []*Job {
 func (x *Intent) GetEach() bool {
 	if x != nil {
 		return x.Each
+	}
+	return false
+}
+
+func (x *Intent) GetBesideOld() bool {
+	if x != nil {
+		return x.BesideOld
 	}
 	return false
 }
@@ -6378,12 +6387,14 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12(\n" +
 	"\x04kept\x18\x02 \x03(\v2\x14.keelson.log.v1.SpanR\x04kept\x12\x18\n" +
 	"\ainexact\x18\x03 \x01(\bR\ainexactB\b\n" +
-	"\x06_shard\"o\n" +
+	"\x06_shard\"\x8f\x01\n" +
 	"\x06Intent\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12'\n" +
 	"\x04jobs\x18\x03 \x03(\v2\x13.keelson.log.v1.JobR\x04jobs\x12\x12\n" +
-	"\x04each\x18\x04 \x01(\bR\x04each\"\x93\x05\n" +
+	"\x04each\x18\x04 \x01(\bR\x04each\x12\x1e\n" +
+	"\n" +
+	"beside_old\x18\xe2\x04 \x01(\bR\tbesideOld\"\x93\x05\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.keelson.log.v1.JobKindR\x04kind\x12\x12\n" +
