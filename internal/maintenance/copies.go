@@ -60,6 +60,9 @@ func (w *worker) create(ctx context.Context, store transfer.Store, job *logpb.Jo
 			return key, ctx.Err() // If the call has ended meanwhile, its job may have landed without knowing of this key.
 		})
 	}
+	if apart && o.lags != nil {
+		store = store.Pressed(o.lags)
+	}
 	use(o.key)
 	reply, err := store.Do(ctx, bucket.Request{Op: bucket.Create, Key: o.key, Body: o.body, Moved: moved})
 	if reply.Unanswered && !apart {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
@@ -15,12 +16,13 @@ import (
 const sumsPerOutput = 3
 
 // prepare makes the window from the state as it is once the reads under way have ended.
-func (f *fold) prepare(ctx context.Context, term *worker, job *logpb.Job, budget model.Budget) effects {
+func (f *fold) prepare(ctx context.Context, term *worker, job *logpb.Job, planned *plan.Job) effects {
+	budget := planned.Budget
 	budget.Memory = f.task.Budget.Memory
 	size := f.size.Load()
 	var result atomic.Pointer[logpb.JobResult] // the call may outlive this one
 	c := call{job: job, limit: executeLimit, shard: model.RollupShard, keys: job.Outputs, holds: size / sumsPerOutput, live: true}
-	uploads := earlyUploads{term: term, job: job, tasks: f.Runtime.NewGroup()}
+	uploads := earlyUploads{term: term, job: job, tasks: f.Runtime.NewGroup(), late: planned.Late}
 	room := size + budget.Memory // The stripes that the fold lacks may make any amount, which must then wait for the bucket.
 	var sent []model.File        // The sink calls send for one output at a time.
 	c.send = func(o object, output model.Output) bool {
@@ -116,18 +118,34 @@ type earlyUploads struct {
 	failure atomic.Pointer[error]
 	// rest holds the outputs that were not sent during the call.
 	rest []object
+	// late is set if the window fell due before its job opened, as in a takeover. Its slowest parts are then sent again.
+	late       bool
+	stragglers stragglers
 }
 
 func (u *earlyUploads) start(ctx context.Context, o object) {
 	u.tasks.Go(func() {
 		err := u.term.gate(ctx, u.job.Index)
 		if err == nil {
-			err = u.term.uploadAll(ctx, u.job, []object{o})
+			err = u.send(ctx, o)
 		}
 		if err != nil {
 			u.failure.CompareAndSwap(nil, &err)
 		}
 	})
+}
+
+func (u *earlyUploads) send(ctx context.Context, o object) error {
+	if u.late {
+		o.lags = u.stragglers.include
+	}
+	u.stragglers.begin()
+	began := u.term.Runtime.Now()
+	err := u.term.uploadAll(ctx, u.job, []object{o})
+	if err == nil {
+		u.stragglers.answered(u.term.Runtime.Now().Sub(began))
+	}
+	return err
 }
 
 // outcome is the job's effects.write, once the tasks have ended.

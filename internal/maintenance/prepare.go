@@ -15,7 +15,7 @@ func (w *worker) prepare(ctx context.Context, view *state.View, record *logpb.Jo
 	switch record.Kind {
 	case jobs.Rollup:
 		if f, folded := job.Fold.(*fold); folded {
-			return f.prepare(ctx, w, record, job.Budget)
+			return f.prepare(ctx, w, record, job)
 		}
 		if job.AddsTo != 0 {
 			return w.prepareAddition(ctx, view, record, job)

@@ -144,7 +144,7 @@ func (s *sink) take(key string, output model.Output) (due []object, err error) {
 	if s.closed {
 		return nil, errCallEnded
 	}
-	m, o := &s.made, object{key, output.Body, s.shard}
+	m, o := &s.made, object{key: key, body: output.Body, shard: s.shard}
 	if s.send != nil && s.send(o, output) {
 		m.streamed = true
 	} else {

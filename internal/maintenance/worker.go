@@ -92,6 +92,8 @@ type object struct {
 	body []byte
 	// shard is that of a file.
 	shard string
+	// lags, if set, is as in transfer.Store.Pressed.
+	lags func(waited time.Duration) bool
 }
 
 // errNotLanded ends a job that has no result and has not failed: its plan is out of date.

@@ -55,12 +55,13 @@ func DueSeries(view *state.View, r *tables.Tier, window model.Span, wall int64) 
 // jobOf returns one for every stripe, unless it revises a window. A late point then costs the upload of one stripe.
 func (r *rollupTurn) jobOf(f FoldedWindow, dirty model.Striping) *Job {
 	tag, divisible := f.Fold.Striping()
-	if !divisible || dirty.Tag != tag || !hasFiles(r.view, r.name, f.span) {
+	first := !hasFiles(r.view, r.name, f.span)
+	if !divisible || dirty.Tag != tag || first {
 		dirty = model.Striping{Tag: tag}
 	}
 	job := &Job{Record: r.view.Jobs().NewRollupJob(r.rollup, f.span, dirty), Fold: f.Fold, NotBefore: r.now + time.Duration(f.due-r.wall())}
 	job.setBudget(r.rollup.Into, 0, PartsOf(f.Fold, dirty))
-	job.Budget.Splittable = true
+	job.Budget.Splittable, job.Late = true, first && f.due <= r.wall()
 	job.ended = func(outcome Outcome, _ time.Duration) {
 		if outcome == TooLarge || outcome == Failed {
 			r.folds.giveUp(f.Fold)

@@ -19,6 +19,8 @@ type Job struct {
 	// Fold, if set, has summed the rollup's window. The job may be opened early, and reads from NotBefore on.
 	Fold      Fold
 	NotBefore time.Duration
+	// Late is set if a folded window has never been made, and was due before its job was planned.
+	Late bool
 	// AddsTo is set on a rollup that sums only the files which came after that index.
 	AddsTo uint64
 	// Live is set on the jobs of a window that has just closed, and that has no fold.

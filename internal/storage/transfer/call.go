@@ -121,6 +121,8 @@ func (c *call) advance(ctx context.Context) (wake time.Time, goesOn bool) {
 		case now.Before(due):
 			c.withdraw()
 			return due, true
+		case c.attempts.copiesEarly() && c.waiting == nil && c.keepsUp(now):
+			continue
 		case c.attempts.copiesEarly() && c.waiting == nil && !c.payEarlyCopy():
 			c.attempts.early = 0
 			continue

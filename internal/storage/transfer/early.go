@@ -16,6 +16,9 @@ const (
 	// An early copy costs one token, and earns earlyReward if it is answered first. So copies go on while a quarter of them
 	// win. On a store whose delays are not by chance, only earlyTrickle of the requests get one.
 	earlyReserve, earlyReward, earlyTrickle = 12, 4, 0.05
+
+	// askEvery is how often a pressed upload asks whether it lags.
+	askEvery = 10 * time.Millisecond
 )
 
 // earlyDelay returns when an upload outside Control gets its early copy, or zero if it gets none. That is about every
@@ -27,6 +30,8 @@ func (c *call) earlyDelay() time.Duration {
 	}
 	usual, size := gauge.earlyCopy(), len(c.request.Body)
 	switch {
+	case c.lags != nil:
+		return askEvery
 	case usual == 0 || size > mostCopied:
 	case c.eager:
 		return usual + c.attempts.bytesTime
@@ -34,6 +39,19 @@ func (c *call) earlyDelay() time.Duration {
 		return 3*usual + c.attempts.bytesTime/uploadSlack
 	}
 	return 0
+}
+
+// keepsUp reports whether a pressed upload does not lag yet. Its early copy is then put off, or given up.
+func (c *call) keepsUp(now time.Time) bool {
+	a := &c.attempts
+	waited := now.Sub(a.sent)
+	if c.lags == nil || c.lags(waited) {
+		return false
+	}
+	if a.early = waited + askEvery; a.early > a.delay+a.bytesTime {
+		a.early = 0
+	}
+	return true
 }
 
 // payEarlyCopy reports whether the copy may be sent.

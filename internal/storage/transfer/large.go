@@ -50,7 +50,7 @@ func (c *call) isLargeOutput() bool {
 
 // mayCopy takes what the copy of a large output costs.
 func (c *call) mayCopy() (may bool) {
-	if !c.isLargeOutput() {
+	if !c.isLargeOutput() || c.attempts.copiesEarly() {
 		return true
 	}
 	c.inspect(func(q *queue, now time.Time) { may = q.largeCopies.pay(now) })

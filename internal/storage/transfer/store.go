@@ -37,6 +37,7 @@ type view struct {
 	limit  time.Duration
 	watch  func(error)
 	newKey func(context.Context) (string, error)
+	lags   func(waited time.Duration) bool
 }
 
 func (v view) store() Store { return Store{bucket.Methods{Client: v}, v} }
@@ -60,6 +61,13 @@ func (s Store) Once() Store {
 // of a chain of writes on which every save waits, for up to twice the requests.
 func (s Store) Eager() Store {
 	s.view.eager = true
+	return s.view.store()
+}
+
+// Pressed returns a Store that copies an upload of any size once, as soon as the caller says that it lags behind others. It
+// asks only until an ordinary copy would be due.
+func (s Store) Pressed(lags func(waited time.Duration) bool) Store {
+	s.view.lags = lags
 	return s.view.store()
 }
 
