@@ -44,6 +44,9 @@ type fold struct {
 	// coming is set by the job of a window below. wake ends the rest between two steps.
 	coming atomic.Pointer[coming]
 	wake   machine.Signal
+	// handed is the last that coming was set to, and hands tells that to the fold's job.
+	handed atomic.Pointer[coming]
+	hands  machine.Signal
 
 	// turn guards the rest. The trail is nil until the fold has started.
 	turn  machine.Semaphore
@@ -61,7 +64,7 @@ func (w *Runner) beginFold(ctx context.Context, folder model.Folder, task model.
 	ctx, stop := context.WithCancel(ctx)
 	deps := w.deps
 	task.Budget = model.Budget{Memory: deps.foldMemory(), Splittable: true}
-	f := &fold{Deps: deps, runner: w, folder: folder, task: task, stop: stop, turn: deps.Runtime.NewSemaphore(1), wake: deps.Runtime.NewSignal()}
+	f := &fold{Deps: deps, runner: w, folder: folder, task: task, stop: stop, turn: deps.Runtime.NewSemaphore(1), wake: deps.Runtime.NewSignal(), hands: deps.Runtime.NewSignal()}
 	f.reads.runtime, f.reads.bucket = deps.Runtime, deps.objectsFor(task.Table, true)
 	f.reads.beginCall()
 	f.limit.Store(task.Budget.Memory)

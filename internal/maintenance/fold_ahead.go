@@ -43,11 +43,22 @@ func (c coming) stored(term *worker) coming {
 // else. That is a bet: should the job fail, they are left with sums of files that no listing has, and count again.
 func (f *fold) handUp(view *state.View, c coming) {
 	for _, above := range f.foldsAbove() {
-		if plan.FallsDueWith(view, above.task, f.task) {
+		if above.drafts() && plan.FallsDueWith(view, above.task, f.task) {
 			above.coming.Store(&c)
+			above.handed.Store(&c)
 			above.wake.Raise()
+			above.hands.Raise()
 		}
 	}
+}
+
+func (f *fold) drafts() bool {
+	sums := f.striped.Load()
+	if sums == nil {
+		return false
+	}
+	_, drafts := (*sums).(model.DraftingFold)
+	return drafts
 }
 
 // foldsAbove returns those of the rollups that read this one's window.
@@ -62,15 +73,15 @@ func (f *fold) foldsAbove() (folds []*fold) {
 
 // takeComing reports whether the fold has been given the files of a job that is still open. No listing agrees with its sums until then.
 func (f *fold) takeComing(view *state.View) bool {
-	c := f.coming.Swap(nil)
-	switch _, drafts := f.trail.fold.(model.DraftingFold); {
-	case c == nil || !drafts:
+	switch c := f.coming.Swap(nil); {
+	case c == nil:
 	case f.awaited != nil && bytes.Equal(f.awaited.job, c.job):
 		for i, given := range f.awaited.files {
 			if given.Key != c.files[i].Key {
 				f.trail.fold.Replace([]model.File{given}, c.files[i:i+1])
 			}
 		}
+		f.awaited = c
 	case view.Jobs().Job(c.job) != nil:
 		f.trail.unread, f.awaited, f.changed = append(f.trail.unread, c.files...), c, f.Runtime.Now()
 	}

@@ -127,6 +127,50 @@ func TestAWindowAboveIsEncodedWhileTheLastOneBelowIsUploaded(t *testing.T) {
 	})
 }
 
+// slowToUpload has each output of the minutes take a time, and tells when one begins.
+func slowToUpload(took time.Duration, begins func()) option {
+	return func(n *node) {
+		atRealisticSpeed(n)
+		usual := n.around
+		n.around = func(ctx context.Context, op, key string, call func() error) error {
+			if op == "create" && strings.HasPrefix(key, "data/minutes") && time.Since(epoch) >= 20*time.Minute {
+				begins()
+				n.c.sleep(took)
+			}
+			return usual(ctx, op, key, call)
+		}
+	}
+}
+
+func TestAWindowAboveLandsOneCommitAfterTheLastOneBelow(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.rollUp("raw", "minutes", time.Minute)
+		c.rollUp("minutes", "sums", 20*time.Minute)
+		c.elect(using(draftingToy{drafts: new(atomic.Int64)}), slowToUpload(toyPieces*pieceTime*5/4, func() {}))
+		count := c.feedTwoTiers()
+		c.until("the minute", time.Second, func() bool { return len(c.files("minutes")) == 20 })
+		if took := c.await("sums", count); took > 2*logTrip {
+			t.Errorf("it landed %v after the minute", took)
+		}
+	})
+}
+
+func TestAWindowAboveThatWasMadeAheadLandsNoRowThatWasDeletedMeanwhile(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		var uploads atomic.Bool
+		c.rollUp("raw", "minutes", time.Minute)
+		c.rollUp("minutes", "sums", 20*time.Minute)
+		c.elect(using(draftingToy{drafts: new(atomic.Int64)}), slowToUpload(500*time.Millisecond, func() { uploads.Store(true) }))
+		count := c.feedTwoTiers()
+		c.until("the upload", time.Second, uploads.Load)
+		time.Sleep(300 * time.Millisecond)
+		c.delete("raw", model.Span{Min: at(0), Max: at(time.Minute) - 1}, "a")
+		c.until("the window above", time.Minute, func() bool { return len(c.values("sums")) > 0 })
+		c.equal("the first that it shows", c.values("sums"), []int{count - 1})
+		c.equal("setbacks", len(c.setbacks()), 0)
+	})
+}
+
 func TestAWindowAboveKnowsAnOutputThatLandsUnderAnotherKey(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		var losesOne atomic.Bool

@@ -17,6 +17,12 @@ const sumsPerOutput = 3
 
 // prepare makes the window from the state as it is once the reads under way have ended.
 func (f *fold) prepare(ctx context.Context, term *worker, job *logpb.Job, planned *plan.Job) effects {
+	chain := &follower{fold: f, term: term, job: job}
+	if planned.Follows != nil {
+		if chain.below = planned.Follows.Record.Id; chain.awaitOutputs(ctx) != nil {
+			return effects{}
+		}
+	}
 	budget := planned.Budget
 	budget.Memory = f.task.Budget.Memory
 	size := f.size.Load()
@@ -46,8 +52,11 @@ func (f *fold) prepare(ctx context.Context, term *worker, job *logpb.Job, planne
 		defer f.turn.Release()
 		view := f.Replica.View()
 		task, read, err := term.rollupTask(view, job, budget)
-		if result.Store(read); read == nil || len(task.Inputs) == 0 {
+		if read == nil || !chain.addComing(view, &task) {
 			return model.Rewritten{}, err
+		}
+		if result.Store(read); len(task.Inputs) == 0 {
+			return model.Rewritten{}, nil
 		}
 		task.StripeTag = f.task.StripeTag // The record of a job for every stripe names no tag.
 		return model.Rewritten{}, f.finish(f.runner.folding(ctx), view, task, sink)
@@ -60,7 +69,13 @@ func (f *fold) prepare(ctx context.Context, term *worker, job *logpb.Job, planne
 		f.handUp(f.Replica.View(), coming{job.Id, sent}.stored(term))
 	}
 	e := rolledUp(f.task.StripeTag, result.Load(), outputs, err, budget)
-	uploads.rest, e.write = e.uploads, uploads.outcome
+	uploads.rest = e.uploads
+	e.write = func(ctx context.Context, job *logpb.Job) error {
+		if err := uploads.outcome(ctx, job); err != nil || !chain.ahead {
+			return err
+		}
+		return chain.confirm(ctx, e.result)
+	}
 	return e
 }
 

@@ -117,9 +117,12 @@ func (w *worker) finish(ctx context.Context, job *logpb.Job, e effects) error {
 		return errors.Join(errNotLanded, e.failure)
 	}
 	if err := w.act(ctx, job, e); err != nil {
-		if e.paced && errors.Is(err, bucket.ErrThrottled) {
+		switch {
+		case e.paced && errors.Is(err, bucket.ErrThrottled):
 			w.close(ctx, job, nil) // pacing, and no fault of these keys
-		} else {
+		case errors.Is(err, errNotLanded):
+			w.abandon(ctx, job, nil)
+		default:
 			w.abandon(ctx, job, err)
 		}
 		return err

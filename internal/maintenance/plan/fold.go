@@ -36,12 +36,27 @@ func (r *rollupTurn) offerFolds() {
 		case f.due > soon:
 			r.dueAt(f.due - int64(gateLead))
 		default:
-			// An addition is left to the walk over the due windows.
-			if dirty, due := DueSeries(r.view, r.rollup, f.span, soon); due && r.additionTo(f.span) == nil {
-				r.offerPaced(r.jobOf(f, dirty), f.Fold.Size() >= costlySums)
-			}
+			r.offerFold(f, soon)
 		}
 	}
+}
+
+func (r *rollupTurn) offerFold(f FoldedWindow, soon int64) {
+	dirty, due := DueSeries(r.view, r.rollup, f.span, soon)
+	if due && r.additionTo(f.span) == nil { // An addition is left to the walk over the due windows.
+		r.offerFolded(r.jobOf(f, dirty))
+	}
+	if below := r.jobBelow(f.span); !due && below != nil {
+		job := r.jobOf(f, model.Striping{})
+		job.Follows = below
+		r.offerFolded(job)
+	}
+}
+
+// IsDueSoon reports whether a window is due by the time that its job may be opened for.
+func IsDueSoon(view *state.View, r *tables.Tier, window model.Span) bool {
+	_, due := DueSeries(view, r, window, spans.Plus(view.Clock().Wall, int64(gateLead)))
+	return due
 }
 
 // DueSeries returns the series of a window that are to be made at a time, if it is due then.
@@ -61,7 +76,7 @@ func (r *rollupTurn) jobOf(f FoldedWindow, dirty model.Striping) *Job {
 	}
 	job := &Job{Record: r.view.Jobs().NewRollupJob(r.rollup, f.span, dirty), Fold: f.Fold, NotBefore: r.now + time.Duration(f.due-r.wall())}
 	job.setBudget(r.rollup.Into, 0, PartsOf(f.Fold, dirty))
-	job.Budget.Splittable, job.Late = true, first && f.due <= r.wall()
+	job.Budget.Splittable, job.first, job.Late = true, first, first && f.due <= r.wall()
 	job.ended = func(outcome Outcome, _ time.Duration) {
 		if outcome == TooLarge || outcome == Failed {
 			r.folds.giveUp(f.Fold)

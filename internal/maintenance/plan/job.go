@@ -21,6 +21,8 @@ type Job struct {
 	NotBefore time.Duration
 	// Late is set if a folded window has never been made, and was due before its job was planned.
 	Late bool
+	// Follows, if set, makes the last window below a folded one. It has not landed yet.
+	Follows *Job
 	// AddsTo is set on a rollup that sums only the files which came after that index.
 	AddsTo uint64
 	// Live is set on the jobs of a window that has just closed, and that has no fold.
@@ -36,8 +38,10 @@ type Job struct {
 	Passes   []*logpb.JobResult_Pass
 	ListedAt uint64
 
-	kind *kind
-	lane string
+	// first is set if it makes a folded window that has never been made.
+	first bool
+	kind  *kind
+	lane  string
 	// charged is what it holds of its pool: the memory of its Budget, and that of the files which it drops. With
 	// AsUsed it is only the least that the job needs.
 	charged int64
