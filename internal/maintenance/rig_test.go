@@ -280,6 +280,8 @@ type node struct {
 	dropsFullPackets bool
 	// around wraps each call to the bucket, and each proposal.
 	around func(ctx context.Context, op, key string, call func() error) error
+	// aroundRequest, if set, wraps each request to the bucket too.
+	aroundRequest func(r bucket.Request, call func())
 	// forwards makes a deposed leader's commands reach the log all the same.
 	forwards bool
 	// unarchived makes the archive take none of its entries, as after a restore or a rollback.
@@ -510,11 +512,16 @@ type wire struct {
 
 type movedKey struct{}
 
-func (w wire) Do(ctx context.Context, r bucket.Request) (bucket.Reply, error) {
+func (w wire) Do(ctx context.Context, r bucket.Request) (reply bucket.Reply, err error) {
 	if w.node.dropsFullPackets && len(r.Body) > 1500 {
 		return bucket.Reply{}, hang(ctx, nil)
 	}
-	reply, err := w.Client.Do(context.WithValue(ctx, movedKey{}, r.Moved), r)
+	call := func() { reply, err = w.Client.Do(context.WithValue(ctx, movedKey{}, r.Moved), r) }
+	if around := w.node.aroundRequest; around != nil {
+		around(r, call)
+	} else {
+		call()
+	}
 	w.node.bytes.Add(int64(len(r.Body) + len(reply.Body)))
 	return reply, err
 }
