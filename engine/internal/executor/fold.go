@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -36,7 +37,9 @@ func (e *Executor) BeginFold(task model.RollupTask) model.Fold {
 	f := &fold{executor: e, lease: e.indexes.Lease(task), growth: newGrowth(e.resources), task: task, parts: e.partsOf(task), turn: semaphore.NewWeighted(1)}
 	config := tallyConfig(task)
 	config.Parts, config.Lease, config.Affords = f.parts, f.lease, f.growth.affords
-	f.summing.Store(newSumming(config, e.stripedBytes))
+	s := newSumming(config, e.stripedBytes)
+	s.allowChoice()
+	f.summing.Store(s)
 	return f
 }
 
@@ -135,6 +138,11 @@ func (f *fold) Finish(ctx context.Context, objects model.Objects, task model.Rol
 		if err := s.complete(ctx, sumsReader{Reader: f.executor.readerFor(objects, task)}, task.Inputs, missing); err != nil {
 			return err
 		}
+		own := s.config.Striping.Tag
+		if task.StripeTag != "" && own != "" && own != task.StripeTag { // It has chosen another.
+			return nil
+		}
+		r.task.StripeTag = cmp.Or(task.StripeTag, own) // The passes count the stripes that it lacks. The outputs keep the task's tag.
 		r.ready, err = f.executor.resultsOf(ctx, s.tally(), missing)
 		missing &^= s.tally().Kept()
 		return err

@@ -43,6 +43,13 @@ func newFoldedFiles(selection tally.Config) *foldedFiles {
 	return &foldedFiles{selection: selection, known: map[model.ID]*foldedFile{}}
 }
 
+// stripeBy gives a tag to a selection of all series.
+func (f *foldedFiles) stripeBy(tag string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.selection.Striping.Tag = tag
+}
+
 func (f *foldedFiles) any() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -105,9 +112,9 @@ func (f *foldedFiles) release(claimed []*foldedFile, summed bool) {
 
 // replace leaves the outputs to be read like any files, if that loses nothing or has already begun.
 func (f *foldedFiles) replace(inputs, outputs []model.File) {
-	inputs, outputs = f.relevant(inputs), f.relevant(outputs)
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	inputs, outputs = f.relevant(inputs), f.relevant(outputs)
 	known := func(file model.File) bool { return f.known[file.ID] != nil }
 	if !slices.ContainsFunc(inputs, known) || slices.ContainsFunc(outputs, known) {
 		return

@@ -83,7 +83,7 @@ func (p *parts) orderOf(pile *points.Pile, within model.Span) points.Order {
 		return points.Order{}
 	}
 	if !p.begun && p.tag == "" && len(p.outputs) > 1 {
-		p.tag = pile.RichestTag(func(name string) bool { return model.ValidateStripeTag(name) == nil })
+		p.tag = pile.RichestTag(isStripeTag)
 	}
 	p.begun = true
 	order := points.Order{Within: within, StripeTag: p.tag}

@@ -114,7 +114,7 @@ func (o *outputsInTurn) makeRoom() error {
 func (o *outputsInTurn) end() error {
 	full := o.open
 	o.open = nil
-	if o.stripes != stripesOfTask(o.out.task) {
+	if o.out.task.StripeTag != "" && o.stripes != stripesOfTask(o.out.task) {
 		full.stripes = model.Stripes(o.stripes)
 	}
 	return full.finish()

@@ -23,6 +23,8 @@ type summing struct {
 	stripedBytes int64
 	current      atomic.Pointer[tally.Tally]
 	files        *foldedFiles
+	// choosesTag is set while it has no stripe tag, and is to choose one if the sums prove large.
+	choosesTag bool
 }
 
 // sumsReader reads files into sums.
@@ -49,9 +51,26 @@ func newSumming(config tally.Config, stripedBytes int64) *summing {
 	return s
 }
 
+// allowChoice lets sums that are empty, and have no stripe tag, choose one. They would otherwise use a single core.
+func (s *summing) allowChoice() {
+	s.choosesTag = s.config.Striping.Tag == ""
+	s.limit(s.config.Memory)
+}
+
+// chooseTag goes by the series that have filled the tally.
+func (s *summing) chooseTag() {
+	s.choosesTag, s.config.Striping.Tag = false, s.tally().RichestTag(isStripeTag)
+	s.config.Lease.StripeBy(s.config.Striping.Tag)
+	s.files.stripeBy(s.config.Striping.Tag)
+}
+
+func isStripeTag(name string) bool { return model.ValidateStripeTag(name) == nil }
+
 func (s *summing) tally() *tally.Tally { return s.current.Load() }
 
-func (s *summing) mayStripe() bool { return !s.config.Striped && s.config.Striping.Tag != "" }
+func (s *summing) mayStripe() bool {
+	return s.choosesTag || !s.config.Striped && s.config.Striping.Tag != ""
+}
 
 func (s *summing) renewTally() {
 	s.current.Store(tally.NewRollup(s.config))
@@ -71,12 +90,15 @@ func (s *summing) read(ctx context.Context, reader sumsReader, claimed []*folded
 	for _, file := range claimed {
 		bytes += file.File.Bytes
 	}
-	if !s.mayStripe() || bytes < uint64(s.stripedBytes) || s.tally().Size() > 0 {
+	if !s.mayStripe() || s.choosesTag || bytes < uint64(s.stripedBytes) || s.tally().Size() > 0 {
 		if err := s.count(ctx, reader, claimed); !errors.Is(err, model.ErrTooLarge) || !s.mayStripe() {
 			return err
 		}
 	}
-	s.config.Striped = true
+	if s.choosesTag {
+		s.chooseTag()
+	}
+	s.config.Striped = s.config.Striping.Tag != ""
 	s.renewTally()
 	return s.count(ctx, reader, s.files.claimAgain())
 }

@@ -193,3 +193,16 @@ func (n *slotNames) start(slot uint32) int64 {
 	}
 	return int64(binary.LittleEndian.Uint64([]byte(n.windows.at(slot))))
 }
+
+// RichestTag returns the allowed tag that has had the most values, of a tally that is not striped. It is empty if none has had two.
+func (t *Tally) RichestTag(allowed func(name string) bool) (name string) {
+	most := 2 // with the empty one
+	for p := range t.partitions() {
+		for _, c := range p.index.columns {
+			if c.name != restName && c.name != windowName && len(c.extents) > most && allowed(c.name) {
+				name, most = c.name, len(c.extents)
+			}
+		}
+	}
+	return name
+}

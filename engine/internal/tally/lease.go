@@ -46,6 +46,13 @@ func (x *Indexes) Lease(task model.RollupTask) *Lease {
 	return &Lease{of: x, table: task.Table, into: task.Into, tag: task.StripeTag}
 }
 
+// StripeBy changes the tag of a lease that has taken no index yet.
+func (l *Lease) StripeBy(tag string) {
+	l.of.mu.Lock()
+	defer l.of.mu.Unlock()
+	l.tag = tag
+}
+
 func (l *Lease) sameChain(o *Lease) bool {
 	return l.tag == o.tag && (l.table == o.table || l.table == o.into || l.into == o.table)
 }
