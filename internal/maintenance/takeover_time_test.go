@@ -98,7 +98,7 @@ func isSeal(r bucket.Request) bool { return r.Op == bucket.Create && len(r.Body)
 func evenly(bucket.Request) time.Duration { return bucketTrip }
 
 // failAsDue has the leader fail as a window falls due, and returns the time from when its successor stands until that has landed.
-func (c *cluster) failAsDue(delay func(bucket.Request) time.Duration) (*node, time.Duration) {
+func (c *cluster) failAsDue(delay func(bucket.Request) time.Duration) time.Duration {
 	c.rollUp("raw", "sums", time.Minute)
 	leader := c.elect(inParts, delayedBy(evenly))
 	successor := c.writer("successor", inParts, delayedBy(delay))
@@ -117,13 +117,13 @@ func (c *cluster) failAsDue(delay func(bucket.Request) time.Duration) (*node, ti
 	c.until("the window", 20*time.Second, func() bool { return len(c.files("sums")) > 0 })
 	took := time.Since(epoch) - time.Minute
 	c.equal("the sum", total(c.values("sums")), 20)
-	return successor, took
+	return took
 }
 
 func TestNoCommitLiesBetweenATakeoversSealsAndItsSwap(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		const sealTime = 140 * time.Millisecond
-		_, took := c.failAsDue(func(r bucket.Request) time.Duration {
+		took := c.failAsDue(func(r bucket.Request) time.Duration {
 			if isSeal(r) {
 				return sealTime
 			}
@@ -139,7 +139,7 @@ func TestNoCommitLiesBetweenATakeoversSealsAndItsSwap(t *testing.T) {
 func TestTheSlowestPartOfALateWindowIsSentAgain(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		var parts atomic.Int64
-		_, took := c.failAsDue(func(r bucket.Request) time.Duration {
+		took := c.failAsDue(func(r bucket.Request) time.Duration {
 			if isPart(r) && parts.Add(1) == 1 {
 				return time.Second
 			}
@@ -175,7 +175,7 @@ func TestTheTimeOfATakeover(t *testing.T) {
 		for range *takeovers {
 			t.Run("", func(t *testing.T) {
 				scenario(t, func(c *cluster) {
-					_, took := c.failAsDue(func(bucket.Request) time.Duration {
+					took := c.failAsDue(func(bucket.Request) time.Duration {
 						return time.Duration(median * math.Pow(p99/median, rand.NormFloat64()/z99))
 					})
 					mu.Lock()
