@@ -25,9 +25,9 @@ type earlySeal struct {
 
 var errNoEarlySeal = errors.New("the seal that was sent during the election has failed")
 
-// Stand seals the keys of the open jobs, so that a takeover need not begin with that. It is for a node that has won its pre-vote,
-// and so is ending their term. If it loses, it has at worst failed a job: a seal never changes an object.
-func (w *Runner) Stand(ctx context.Context) {
+// Stand seals the keys of the open rollups, so that a takeover need not begin with that. It is for a node that has won its pre-vote,
+// and so is ending their term. If it loses, it has at worst failed a job: a seal never changes an object. It does not block.
+func (w *Runner) Stand(ctx context.Context, tasks machine.Group) {
 	view := w.deps.Replica.View()
 	if view == nil || !w.probed.Load() {
 		return
@@ -38,15 +38,20 @@ func (w *Runner) Stand(ctx context.Context) {
 			keys = append(keys, job.Outputs...)
 		}
 	}
-	ctx, cancel := w.deps.Runtime.WithTimeout(ctx, minPatience)
-	defer cancel()
 	keys, seals := w.earlySeals.renew(w.deps.Runtime, keys[:min(len(keys), maxEarlySeals)])
-	_ = machine.Each(w.deps.Runtime, seals, func(i int, seal *earlySeal) (err error) { // The takeover meets any failure for itself.
-		defer seal.ended.Raise()
-		seal.taken, err = w.deps.sealEagerly(ctx, keys[i])
-		seal.answered.Store(err == nil)
-		return err
-	})
+	for i, seal := range seals {
+		tasks.Go(func() { seal.send(ctx, w.deps, keys[i]) })
+	}
+}
+
+// send leaves any failure for the takeover to meet.
+func (s *earlySeal) send(ctx context.Context, deps Deps, key string) {
+	defer s.ended.Raise()
+	ctx, cancel := deps.Runtime.WithTimeout(ctx, minPatience)
+	defer cancel()
+	taken, err := deps.sealEagerly(ctx, key)
+	s.taken = taken
+	s.answered.Store(err == nil)
 }
 
 // maxEarlySeals bounds what each candidate of a contested election sends.

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 	"github.com/tidewell-grid/keelson/model"
@@ -111,7 +112,7 @@ func (c *cluster) failAsDue(delay func(bucket.Request) time.Duration) time.Durat
 	leader.stop()
 	sleepUntil(time.Minute)
 	c.running.Go(func() { successor.runner.Peek(c.ctx) })
-	c.running.Go(func() { successor.runner.Stand(c.ctx) })
+	successor.runner.Stand(c.ctx, machine.System().NewGroup())
 	time.Sleep(peakVote + peakCommit)
 	successor.lead()
 	c.until("the window", 20*time.Second, func() bool { return len(c.files("sums")) > 0 })
