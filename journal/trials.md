@@ -77,10 +77,23 @@ Four runs are weaker evidence than the one in a million of the other checks. If 
 
 - **No copy of a large upload at all** was not built. One lost request would hold a live window for 24 s, and so would the end of an outage.
 
+## A fault late in a job
+
+Small checks alone had a regression. A leader whose executor failed only on a whole job, as for want of memory, led on for good, where the last release had moved the lead.
+
+| Option | |
+|---|---|
+| One handover with no evidence, after half a minute | Not built. Every damaged file would cost a term. |
+| Followers run any job that has failed often | Not built. On a slow store that is the load which began all this. |
+| They run it only if the executor has failed twice while its reads worked, and upload nothing | **Chosen.** In simulated time the rollup lands after 3.0 s, or 4.5 s if the call sticks. A job that the bucket fails is never run. |
+
+A job that fails for all, as on a damaged file, is rehearsed at most 8 times in 8 minutes by each follower. At first it was 29 times: the record of its rest was forgotten just as the rest ended.
+
 ## What is left
 
-A fault of the leader alone that shows only late in a large job no longer moves the lead. A full run did show it. `status` names the job, and `keelson transfer` ends it.
-One handover with no evidence, after half a minute, would cure that. It was not built, since every damaged file would then cost a term.
+The leader must fail 14 rehearsals in a row, so that a chance failure which all share moves nothing. With a long job that takes longer than P4 allows.
+
+A fault that shows only when an upload to the job's folder is stored moves nothing, as in the last release. To see it, a follower would have to store an object there, which P3's check rightly takes for a write past the fence.
 
 A shared fault that begins between a follower's pass and the leader's match costs a term, if the leader was already behind. With the ailing machine changing every 20 s, that happened in one run of six.
 A second pass after the lost match would cure it, for about a second more in each handover. That was not built.

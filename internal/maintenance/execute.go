@@ -68,6 +68,9 @@ type call struct {
 	send func(object, model.Output) bool
 }
 
+// errExecutor begins a failure for which the bucket is not to blame. Followers know it by its words, in a setback.
+var errExecutor = errors.New(anExecutorCall)
+
 type executorCall func(context.Context, *watchedObjects, model.Sink) (model.Rewritten, error)
 
 // execute calls the executor in a task of its own, and abandons the call when ctx or the time limit
@@ -108,9 +111,12 @@ func (w *worker) execute(ctx context.Context, c call, do executorCall) (made, mo
 		if !parted.Swap(true) {
 			w.calls.count(table, 1)
 		}
-		return outputs, model.Rewritten{}, fmt.Errorf("the executor did not return: %w", late)
+		return outputs, model.Rewritten{}, fmt.Errorf("%w did not return: %w", errExecutor, late)
 	}
 	step.advance(0) // for the calls that were queued behind it
+	if failure != nil && unsent == nil && !objects.failed.Load() && canRehearse(c.job) {
+		failure = fmt.Errorf("%w failed: %w", errExecutor, failure)
+	}
 	return outputs, account, cmp.Or(failure, unsent)
 }
 

@@ -1,10 +1,12 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -63,6 +65,9 @@ func (c *checker) needsOf(view *state.View, u undone) (n needs, _ error) {
 		return needs{hanging: []task{c.uploadLong}}, nil
 	}
 	job := u.job
+	if u.rehearsed {
+		return needs{tasks: []task{func(ctx context.Context) error { return c.rehearse(ctx, view, job) }}}, nil
+	}
 	for i, key := range job.Outputs[:min(len(job.Outputs), 2)] {
 		if i == 0 || job.Kind == jobs.Checkpoint { // That has two folders.
 			n.requests = append(n.requests, c.offerBeside(key))
@@ -70,10 +75,11 @@ func (c *checker) needsOf(view *state.View, u undone) (n needs, _ error) {
 	}
 	switch job.Kind {
 	case jobs.Rollup, jobs.Delete:
-		file, err := c.firstInput(view, job)
-		if file == nil {
+		inputs, err := c.inputsOf(view, job)
+		if len(inputs) == 0 {
 			return n, err
 		}
+		file := &inputs[0]
 		n.requests = append(n.requests, c.read(file.Key, min(int64(file.Bytes), checkBytes)))
 		n.tasks = []task{func(ctx context.Context) error { return c.executeSample(ctx, view, job, file) }}
 	case jobs.Collection:
@@ -94,21 +100,18 @@ func (c *checker) needsOf(view *state.View, u undone) (n needs, _ error) {
 	return n, nil
 }
 
-// firstInput returns nil if a rollup or a rewrite has nothing to read. A rollup needs all of its files, and a rewrite lands what it can.
-func (c *checker) firstInput(view *state.View, job *logpb.Job) (_ *model.File, unreadable error) {
+// inputsOf returns what one call to the executor would read. A rollup needs all of its files. A rewrite lands what it
+// can, so the first that is left stands for those that fail.
+func (c *checker) inputsOf(view *state.View, job *logpb.Job) (_ []model.File, unreadable error) {
 	if job.Kind == jobs.Rollup {
-		inputs, err := c.readable(view, job, model.Selection{Table: job.Table, Span: spans.Of(job)})
-		if len(inputs) == 0 {
-			return nil, err
-		}
-		return &inputs[0], nil
+		return c.readable(view, job, model.Selection{Table: job.Table, Span: spans.Of(job)})
 	}
 	table := view.Jobs().Table(job.Table)
 	for file := range table.LeftOf(job, view) {
 		switch {
 		case table.HidesAll(&file):
 		case c.owns(file):
-			return &file, nil
+			return []model.File{file}, nil
 		default:
 			unreadable = fmt.Errorf("this node cannot read file %s", file.Key)
 		}
@@ -189,13 +192,8 @@ func (c *checker) executeSample(ctx context.Context, view *state.View, job *logp
 			return fmt.Errorf("%w: %w", errNoEvidence, err)
 		}
 	}
-	inputs, rollup := []model.File{*file}, view.Jobs().RollupOf(job)
 	_, _, err = c.execute(ctx, call{job: job, limit: executeLimit}, func(ctx context.Context, _ *watchedObjects, _ model.Sink) (model.Rewritten, error) {
-		if job.Kind != jobs.Rollup || rollup == nil {
-			return c.Executor.StreamRewrite(ctx, s, model.RewriteTask{Inputs: inputs, Budget: sampleBudget}, s)
-		}
-		task := model.RollupTask{Table: job.Table, Into: rollup.Into, Window: time.Duration(rollup.Window), Spec: rollup.Spec, Details: rollup.FieldDetails(), Span: spans.Of(job), Inputs: inputs, Budget: sampleBudget}
-		return model.Rewritten{}, c.Executor.StreamRollup(ctx, s, task, s)
+		return c.dryRun(ctx, s, view, job, []model.File{*file}, sampleBudget)
 	})
 	if ctx.Err() == nil && (s.exceeded.Load() || errors.Is(err, model.ErrTooLarge)) {
 		return nil
@@ -203,9 +201,38 @@ func (c *checker) executeSample(ctx context.Context, view *state.View, job *logp
 	return err
 }
 
+// rehearse shows whether the executor gets through a whole job.
+func (c *checker) rehearse(ctx context.Context, view *state.View, job *logpb.Job) error {
+	inputs, err := c.inputsOf(view, job)
+	if len(inputs) == 0 {
+		return fmt.Errorf("%w: %w", errNoEvidence, cmp.Or(err, errNotLanded))
+	}
+	budget := model.Budget{Memory: c.pool().MemoryFor(math.MaxInt64), Files: len(job.Outputs)}
+	_, _, err = c.execute(ctx, call{job: job, limit: executeLimit}, func(ctx context.Context, objects *watchedObjects, _ model.Sink) (model.Rewritten, error) {
+		return c.dryRun(ctx, objects, view, job, inputs, budget)
+	})
+	if err != nil && !errors.Is(err, errExecutor) {
+		return fmt.Errorf("%w: %w", errNoEvidence, err)
+	}
+	return err
+}
+
+// dryRun has the executor do a job's kind of work on some files, and keeps no output.
+func (c *checker) dryRun(ctx context.Context, objects model.Objects, view *state.View, job *logpb.Job, inputs []model.File, budget model.Budget) (model.Rewritten, error) {
+	rollup, series := view.Jobs().RollupOf(job), spans.StripingOf(job)
+	if job.Kind != jobs.Rollup || rollup == nil {
+		return c.Executor.StreamRewrite(ctx, objects, model.RewriteTask{Inputs: inputs, Consecutive: true, Budget: budget}, discard{})
+	}
+	task := model.RollupTask{
+		Table: job.Table, Into: rollup.Into, Window: time.Duration(rollup.Window), Spec: rollup.Spec, Details: rollup.FieldDetails(),
+		Span: spans.Of(job), Inputs: inputs, StripeTag: series.Tag, Stripes: series.Stripes, Budget: budget,
+	}
+	return model.Rewritten{}, c.Executor.StreamRollup(ctx, objects, task, discard{})
+}
+
 var sampleBudget = model.Budget{Memory: 64 * sampleBytes, Splittable: true, Provisional: true}
 
-// sample is a bucket of one small file, and a sink that keeps nothing.
+// sample is a bucket of one small file.
 type sample struct {
 	key  string
 	body []byte
@@ -222,6 +249,9 @@ func (s *sample) GetRange(_ context.Context, key string, offset, length int64) (
 	return append([]byte(nil), rest[:min(length, int64(len(rest)))]...), nil
 }
 
-func (s *sample) Create() (model.OutputWriter, error) { return s, nil }
-func (*sample) Write(p []byte) (int, error)           { return len(p), nil }
-func (*sample) Finish(model.Output) error             { return nil }
+// discard is a sink that keeps nothing.
+type discard struct{}
+
+func (d discard) Create() (model.OutputWriter, error) { return d, nil }
+func (discard) Write(p []byte) (int, error)           { return len(p), nil }
+func (discard) Finish(model.Output) error             { return nil }

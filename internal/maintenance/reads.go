@@ -28,6 +28,8 @@ type watchedObjects struct {
 	read   atomic.Int64
 	// answered is when a read last succeeded, or nil.
 	answered atomic.Pointer[time.Time]
+	// failed is set once a read has been given up.
+	failed atomic.Bool
 }
 
 // GetRange makes a read again for as long as the call's others get through. One ailing machine of the store would
@@ -47,6 +49,9 @@ func (o *watchedObjects) GetRange(ctx context.Context, key string, offset, lengt
 			return data, nil
 		}
 		if isFinal(err) || ctx.Err() != nil || !o.worthWaiting(runtime.Now()) {
+			if ctx.Err() == nil {
+				o.failed.Store(true)
+			}
 			return nil, err
 		}
 		if repeating == nil {

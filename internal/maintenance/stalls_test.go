@@ -152,17 +152,71 @@ func TestALeaderWhoseUploadsAloneAreNotStoredGivesWay(t *testing.T) {
 	})
 }
 
-// A trial gives the executor one file of a job.
+// faultsLateInAJob end a call to the executor that has read its inputs.
+var faultsLateInAJob = map[string]func(*cluster) error{
+	"fails":  func(*cluster) error { return errors.New("out of memory") },
+	"sticks": func(c *cluster) error { <-c.ctx.Done(); return nil },
+}
+
+// failingLate spares a small check, which gives the executor one file. It counts the calls that it strikes.
+func (c *cluster) failingLate(fault func(*cluster) error, struck *atomic.Int64) option {
+	return using(toy{afterRead: func(_ context.Context, inputs []model.File) error {
+		if len(inputs) < 2 {
+			return nil
+		}
+		struck.Add(1)
+		return fault(c)
+	}})
+}
+
 func TestALeaderWhoseExecutorAloneFailsLateInAJobGivesWay(t *testing.T) {
+	for name, fault := range faultsLateInAJob {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				c.dueWindow()
+				c.write("raw", point(-10*time.Minute, "c", 4))
+				faulty := c.failingLate(fault, new(atomic.Int64))
+				w, _ := c.newWriters(faulty, faulty, spared)
+				t.Log("done after", c.until("the rollup", 5*time.Second, func() bool { return aRollup.done(c) }))
+				time.Sleep(time.Minute)
+				c.equal("moves", w.moved(), 1)
+			})
+		})
+	}
+}
+
+func TestAJobThatFailsLateForAllMovesNothingAndIsSeldomRehearsed(t *testing.T) {
+	for name, fault := range faultsLateInAJob {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				c.dueWindow()
+				c.write("raw", point(-10*time.Minute, "c", 4))
+				var rehearsals atomic.Int64
+				w, _ := c.newWriters(c.failingLate(fault, new(atomic.Int64)), c.failingLate(fault, &rehearsals))
+				time.Sleep(8 * time.Minute)
+				c.equal("moves", w.moved(), 0)
+				if n := rehearsals.Load(); n == 0 || n > 8 {
+					t.Errorf("the follower has rehearsed the job %d times", n)
+				}
+			})
+		})
+	}
+}
+
+func TestAJobThatTheBucketFailsIsNeverRehearsed(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		c.dueWindow()
-		c.write("raw", point(-10*time.Minute, "c", 4))
-		_, nodes := c.newWriters(using(toy{afterRead: func(_ context.Context, inputs []model.File) error {
-			return unless(len(inputs) < 2, "out of memory")
-		}}), spared, spared)
-		time.Sleep(time.Minute)
-		known.Bug(c.t, unless(aRollup.done(c), "it leads on, and the window has not landed"))
-		c.equal("the failure is named", strings.Contains(nodes[0].whyBehind(), "out of memory"), true)
+		late := c.write("raw", point(-10*time.Minute+59*time.Second, "c", 4))
+		var reads atomic.Int64
+		ailing := on("range "+late.Key, failWith(errLost))
+		counting := on("range "+late.Key, func(_ context.Context, call func() error) error {
+			reads.Add(1)
+			return call()
+		})
+		_, nodes := c.newWriters(ailing, counting)
+		time.Sleep(5 * time.Minute)
+		c.equal("the leader is behind", nodes[0].whyBehind() != "", true)
+		c.equal("the follower's reads of the job's last file", reads.Load(), int64(0))
 	})
 }
 

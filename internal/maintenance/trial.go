@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -20,14 +21,17 @@ import (
 	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 )
 
-// A trial asks whether another writer would get done what the leader does not. It never runs the job, which would add to
-// the load that the leader may be failing under. A follower makes a few small checks of what the work needs. If those
+// A trial asks whether another writer would get done what the leader does not. To run the job would add to the load
+// that the leader may be failing under, so a follower makes a few small checks of what the work needs. If those
 // pass, the leader makes the same checks, and gives way only if it does so much worse that luck cannot explain it. So
 // nothing moves for a fault that all share, that has ended, or that no check shows.
+//
+// Only an executor that keeps failing on a bucket that serves it is tried on the whole job, with nothing uploaded: a rehearsal.
 const (
-	// Work rests after its trial. The rest doubles until the leader has failed at it anew.
-	minTrialRest = 2 * time.Second
-	maxTrialRest = 16 * time.Second
+	// Work rests after its trial. The rest doubles until the leader has failed at it anew, and that of a rehearsal until it has landed.
+	minTrialRest     = 2 * time.Second
+	maxTrialRest     = 16 * time.Second
+	maxRehearsalRest = 10 * time.Minute
 )
 
 const (
@@ -45,6 +49,30 @@ const (
 type undone struct {
 	name string
 	job  *logpb.Job
+	// attempt tells apart the failures that each deserve a prompt trial.
+	attempt   string
+	rehearsed bool
+}
+
+func undoneJob(job *logpb.Job) undone {
+	return undone{name: jobs.KindName(job.Kind) + " " + job.Table, job: job, attempt: fmt.Sprint(job.Index)}
+}
+
+func canRehearse(job *logpb.Job) bool { return job.Kind == jobs.Rollup || job.Kind == jobs.Delete }
+
+func rehearsalOf(s *logpb.Setback) undone {
+	return undone{name: "whole " + undoneJob(s.Job).name, job: s.Job, attempt: string(s.Id), rehearsed: true}
+}
+
+// restAfter returns how long the work rests after a trial.
+func (u undone) restAfter(last trialRest) time.Duration {
+	switch {
+	case u.name == theGate || u.attempt != last.attempt:
+		return minTrialRest
+	case u.rehearsed:
+		return min(max(minTrialRest, 2*last.length), maxRehearsalRest)
+	}
+	return min(max(minTrialRest, 2*last.length), maxTrialRest)
 }
 
 // exactly names the work of one job, whatever the attempt. A follower whose job has landed meanwhile passes
@@ -57,18 +85,22 @@ func (u undone) exactly() string {
 }
 
 // undoneWork lists the failures, the latest first; then the deletes that wait for files which the leader cannot
-// read; then the long upload. A silent one comes first, since it has waited already.
+// read; then the rehearsals and the long upload. A silent one comes first, since it has waited already.
 func undoneWork(view *state.View) (found []undone) {
-	add := func(job *logpb.Job) { found = append(found, undone{jobs.KindName(job.Kind) + " " + job.Table, job}) }
 	setbacks := slices.SortedStableFunc(failures(view), func(a, b *logpb.Setback) int { return cmp.Compare(b.Job.Index, a.Job.Index) })
 	for _, setback := range setbacks {
-		add(setback.Job)
+		found = append(found, undoneJob(setback.Job))
 	}
 	for t := range view.Jobs().Tables() {
 		for _, d := range t.Deletes {
 			if d.Record.Foreign > 0 {
-				add(plan.RecordOf(t.Name, &d))
+				found = append(found, undoneJob(plan.RecordOf(t.Name, &d)))
 			}
+		}
+	}
+	for _, setback := range setbacks {
+		if executorKeepsFailing(view, setback) {
+			found = append(found, rehearsalOf(setback))
 		}
 	}
 	if slices.ContainsFunc(setbacks, func(s *logpb.Setback) bool { return s.Attempts > 1 && s.Job.Copies > 0 }) {
@@ -78,6 +110,11 @@ func undoneWork(view *state.View) (found []undone) {
 		found = slices.Insert(found, 0, undone{name: aSilentUpload})
 	}
 	return found
+}
+
+// executorKeepsFailing leaves out a job that is still open. That has only stalled, and may be waiting for a slow store.
+func executorKeepsFailing(view *state.View, s *logpb.Setback) bool {
+	return canRehearse(s.Job) && s.Attempts > 1 && strings.HasPrefix(s.Failure, errExecutor.Error()) && view.Jobs().Job(s.Job.Id) == nil
 }
 
 // longSilent reports whether a job is still at the long upload that stalled longSilence ago.
@@ -94,10 +131,9 @@ type trials struct {
 }
 
 type trialRest struct {
-	// index is that of the job that was tried.
-	index  uint64
-	began  time.Time
-	length time.Duration
+	attempt string
+	began   time.Time
+	length  time.Duration
 }
 
 // Trial tries one piece of work that this node's leader may be failing at, if any has rested enough,
@@ -112,7 +148,7 @@ func (w *Runner) Trial(ctx context.Context, cutOff bool) (lead.Pass, error) {
 		*t = trials{term: term, rests: map[string]trialRest{}}
 	}
 	began, work := runtime.Now(), undoneWork(view)
-	maps.DeleteFunc(t.rests, func(_ string, r trialRest) bool { return began.Sub(r.began) > 2*maxTrialRest })
+	maps.DeleteFunc(t.rests, func(_ string, r trialRest) bool { return began.Sub(r.began) > 2*(r.length+maxTrialRest) })
 	if cutOff || !gateIsOpen(t.head, view) {
 		work = slices.Insert(work, 0, undone{name: theGate})
 	}
@@ -122,18 +158,16 @@ func (w *Runner) Trial(ctx context.Context, cutOff bool) (lead.Pass, error) {
 			continue
 		}
 		seen[u.name] = true
-		rest, index := t.rests[u.name], u.job.GetIndex()
-		if u.name == theGate || rest.index != index {
-			rest.length = minTrialRest / 2
-		}
-		if rest.length = min(max(minTrialRest, 2*rest.length), maxTrialRest); began.Sub(rest.began) < rest.length {
+		last := t.rests[u.name]
+		rest := u.restAfter(last)
+		if began.Sub(last.began) < rest {
 			continue
 		}
 		if u.name == theGate && !cutOff && w.findsGateOpen(ctx) { // That was no trial, so the gate may be tried as soon as a job is late to pass it.
 			return lead.Pass{}, nil
 		}
 		pass, err := w.try(ctx, u)
-		t.rests[u.name] = trialRest{index, runtime.Now(), rest.length}
+		t.rests[u.name] = trialRest{u.attempt, runtime.Now(), rest}
 		if err != nil {
 			w.deps.Logger.Info("this writer could not do its leader's maintenance either", "work", u.name, "error", err)
 		}
