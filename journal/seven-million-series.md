@@ -75,7 +75,7 @@ that chain comes to about 0.35 s on average. Only a change to the fence would sh
 
 ## Left to do
 
-- A fold with no stripe tag uses one core and shares no index. It could choose a tag for itself.
+- A fold with no stripe tag uses one core and shares no index. A busy table is now merged as soon as it has 4 MiB, which gives it a tag. With no compactor it gets none.
 - A post that comes after the delay revises its minute. The hour then counts those stripes again from all of its minutes, and one gateway's post touches most stripes.
   Keeping the last minute's sums apart from the hour's would bound that.
 - The hour could add its last minute while that is being uploaded, which would save about 0.2 s.

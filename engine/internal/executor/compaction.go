@@ -35,6 +35,8 @@ const (
 	// A slot of up to an hour that has not ended is merged when it has several files and is quiet, or is crowded.
 	severalFiles = 8
 	crowdedFiles = mergeFiles / 2
+	// A table with busyBytes in a slot cannot wait that long for its first merge.
+	busyBytes = 8 * partBytes
 	// Files that were split off are large enough to wait, so that they are rewritten only once more: until
 	// settlePeriod after the end of a slot of at least partWidth.
 	partWidth    = 10 * time.Minute
@@ -199,7 +201,12 @@ func (p picker) ripe(slot []model.File, width time.Duration) bool {
 	if width > time.Hour || p.rollup() {
 		return p.quiet(slot) && p.ended(slot, width, 0)
 	}
-	return p.quiet(slot) && (p.ended(slot, width, 0) || len(slot) >= severalFiles) || len(slot) >= crowdedFiles
+	return p.quiet(slot) && (p.ended(slot, width, 0) || len(slot) >= severalFiles) || len(slot) >= crowdedFiles || p.awaitsTag(slot)
+}
+
+// awaitsTag reports whether a busy table has no stripe tag, which only a merge chooses. Until then one core sums each of its windows.
+func (p picker) awaitsTag(slot []model.File) bool {
+	return !p.plain && p.StripeTag == "" && len(slot) >= severalFiles && bytesOf(slot) >= busyBytes
 }
 
 func (p picker) quiet(slot []model.File) bool {

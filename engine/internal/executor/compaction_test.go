@@ -56,6 +56,21 @@ func TestPickMerge(t *testing.T) {
 	}
 }
 
+func TestABusyTableIsMergedAtOnceUntilItHasAStripeTag(t *testing.T) {
+	now := time.Date(2027, 1, 1, 5, 0, 1, 0, time.UTC)
+	flush := model.File{ID: ulid.MustNewDefault(now), Span: model.Span{Min: now.UnixNano(), Max: now.UnixNano()}, Bytes: busyBytes / severalFiles}
+	for name, c := range map[string]struct {
+		tag         string
+		files, want int
+	}{"busy": {"", severalFiles, severalFiles}, "not yet busy": {"", severalFiles - 1, 0}, "with a tag": {"t", severalFiles, 0}} {
+		offer := model.Offer{Now: now, Files: slices.Repeat([]model.File{flush}, c.files), StripeTag: c.tag}
+		merge := picker{Offer: offer, cutoff: math.MinInt64}.pick()
+		if len(merge.Inputs) != c.want || c.want > 0 && merge.Files < 2 {
+			t.Errorf("%s: picked %d files for %d outputs, want %d for several", name, len(merge.Inputs), merge.Files, c.want)
+		}
+	}
+}
+
 const plainRowBytes = 6
 
 // history is a table of files that have only sizes, whose series are spread evenly over the stripes.
