@@ -131,7 +131,9 @@ func (n *Node) assemble(member node.Config, credentials *identity.Credentials) (
 	if n.consensus, err = node.Open(member); err != nil {
 		return err
 	}
-	n.quota.Quota = c.BucketQuota
+	if c.Role == model.Writer {
+		n.quota.Quota, n.quota.Committed = c.BucketQuota, n.newlyCommitted()
+	}
 	n.service = service.New(service.Config{
 		Budget: n.budget, Replica: n.replica, Consensus: n.consensus, Pager: n.consensus.Pager(), Objects: n.Objects(),
 		Certify: n.consensus.Certify,

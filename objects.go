@@ -1,6 +1,7 @@
 package keelson
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -67,7 +68,7 @@ func (o Objects) Upload(ctx context.Context, key string, body []byte) error {
 	if _, err := model.KeyID(key); err != nil {
 		return err
 	}
-	if err := o.quota.Full(); err != nil {
+	if err := o.quota.Admit(len(body)); err != nil {
 		return err
 	}
 	if err := o.confirmEpoch(ctx); err != nil {
@@ -87,6 +88,26 @@ func (o Objects) UploadWait(uploads int) (wait time.Duration, throttled bool) {
 // UploadsAtOnce returns how many uploads the process's limit on open files allows a node, and as many reads. Further
 // ones wait, so work that needs many of them by a deadline should take turns.
 func UploadsAtOnce() int { return transfer.AtOnce(bucket.Connections()) }
+
+// newlyCommitted returns a function that adds up the files which the catalog has gained since its last call. The objects
+// of adopted files were there before, and so were those that a starting node catches up on.
+func (n *Node) newlyCommitted() func() int64 {
+	var seen uint64
+	started := time.Now()
+	return func() (bytes int64) {
+		view := n.replica.View()
+		if view == nil {
+			return 0
+		}
+		for file := range view.Catalog().AddedAfter(cmp.Or(seen, view.Position().Index)) {
+			if !model.IsAlias(file.Key) && file.ID.Timestamp().After(started) {
+				bytes += int64(file.Bytes)
+			}
+		}
+		seen = view.Position().Index
+		return bytes
+	}
+}
 
 // traffic tells the server how the node's requests to the bucket go.
 type traffic struct {

@@ -24,6 +24,8 @@ Only a new kind of order, which gives up its undo and the fence against a restor
 
 With `--bucket-quota` the bucket never fills: the database's uploads stop at nine tenths, and the fence stays as it is. The count comes from listings. A total in the catalog would cost no request, but it would lack the objects
 that wait for their deletion, which after a merge are as many bytes again, and the orphans. A listing is slow only for a large bucket, which is also slow to fill, so each writer lists for a twentieth of its time.
+At first a burst could pass the quota between two listings. Each upload now adds to the last listing the files that the log has gained since, or this writer's own uploads if those are more.
+An equal share of the free room for each writer was weighed instead. The writers' listings are not of one moment, so their shares could add up to nearly twice that room.
 A cap on versions has no such cure, since no operator can keep the fixed keys from being rewritten.
 
 ### Making room with what no history needs

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -35,7 +36,7 @@ func (f *filled) Do(context.Context, bucket.Request) (reply bucket.Reply, _ erro
 
 func TestUploadsStopAtNineTenthsAndResumeOnlyOnEvidence(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store, meter := new(filled), &Meter{Quota: 1000}
+		store, meter := new(filled), &Meter{Quota: 1000, Committed: func() int64 { return 0 }}
 		ctx, stop := context.WithCancel(t.Context())
 		go meter.Run(ctx, machine.System(), bucket.Methods{Client: store})
 		for _, step := range []struct {
@@ -56,4 +57,33 @@ func TestUploadsStopAtNineTenthsAndResumeOnlyOnEvidence(t *testing.T) {
 		stop()
 		time.Sleep(time.Second)
 	})
+}
+
+func TestABurstBetweenTwoCountsStopsAtNineTenths(t *testing.T) {
+	for name, writers := range map[string]int64{"alone": 1, "among five": 5} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var committed atomic.Int64
+				store, meter := &filled{objects: 50}, &Meter{Quota: 1000, Committed: func() int64 { return committed.Swap(0) }}
+				ctx, stop := context.WithCancel(t.Context())
+				go meter.Run(ctx, machine.System(), bucket.Methods{Client: store})
+				time.Sleep(2 * time.Second)
+				held := int64(500)
+				for ; held < 2000 && meter.Admit(10) == nil; held += 10 * writers {
+					if writers > 1 { // Alone, none of its uploads has been committed yet.
+						committed.Add(10 * writers)
+					}
+				}
+				if held != 900 {
+					t.Errorf("uploads stopped at %d bytes", held)
+				}
+				time.Sleep(2 * restFactor * time.Second)
+				if err := meter.Full(); err != nil {
+					t.Errorf("after a count that finds the burst gone: %v", err)
+				}
+				stop()
+				time.Sleep(time.Second)
+			})
+		})
+	}
 }
