@@ -39,7 +39,8 @@ type Options struct {
 	Pause    time.Duration `default:"1s" help:"Calm between trials." json:"-"`
 	Seed     uint64        `default:"1" help:"Seed of the traffic." json:"seed"`
 
-	Resource string `default:"cores" enum:"cores,memory,store" help:"What the overload exhausts." json:"resource"`
+	Resource string  `default:"cores" enum:"cores,memory,store,bandwidth,disk" help:"What the overload exhausts." json:"resource"`
+	Times    float64 `default:"2" help:"How many times what fits the overload offers." json:"times"`
 
 	Ladder []float64 `default:"2000,4000,8000,12000,16000,24000,32000,48000,64000,80000,100000" help:"Rates that the ladder climbs." json:"-"`
 	Fleet  []int     `default:"60,400,1000" help:"Numbers of readers that the fleet grows to." json:"-"`
@@ -62,8 +63,8 @@ func (o *Options) Validate() error {
 	switch {
 	case o.Writers < 1 || o.Readers < 1 || o.Trials < 1 || o.Churn < 1 || o.Expire < 1 || o.Planted < 1 || o.Crowd < 1 || o.Changes < 1:
 		return errors.New("--writers, --readers, --trials, --churn, --expire, --planted, --crowd and --changes must be at least 1")
-	case o.Rate <= 0 || o.Duration <= 0 || slices.ContainsFunc(o.Ladder, func(rate float64) bool { return rate <= 0 }):
-		return errors.New("--rate, --duration and the rates of --ladder must be above zero")
+	case o.Rate <= 0 || o.Times <= 0 || o.Duration <= 0 || slices.ContainsFunc(o.Ladder, func(rate float64) bool { return rate <= 0 }):
+		return errors.New("--rate, --times, --duration and the rates of --ladder must be above zero")
 	case o.Compactors < 0 || o.WriterCores < 0 || o.WriterMemory < 0 || o.Files < 0 || o.Points < 0 || o.Burst < 0 || o.Pause < 0:
 		return errors.New("--compactors, --writer-cores, --writer-memory, --files, --points, --burst and --pause cannot be negative")
 	}

@@ -53,8 +53,8 @@ func (Local) Name() string { return "keelson" }
 func (l Local) Start(ctx context.Context, setup Setup, f Fault) (Cluster, error) {
 	layers := fault.Layers{
 		Links:  setup.Realistic || f == Partition,
-		Bucket: setup.Realistic || setup.StoreLimit > 0 || setup.StoreDelay > 0 || f == ThrottleBucket || f == CutBucket || f == slowBucket,
-		Disks:  setup.Realistic || f == StallDisk,
+		Bucket: setup.Realistic || setup.StoreLimit > 0 || setup.StoreLink > 0 || setup.StoreDelay > 0 || f == ThrottleBucket || f == CutBucket || f == slowBucket,
+		Disks:  setup.Realistic || setup.SyncDelay > 0 || f == StallDisk,
 	}
 	if layers.Disks && !fault.DiskFaults {
 		return nil, fmt.Errorf("%w: slow disks need Linux", ErrUnsupported)
@@ -103,6 +103,12 @@ func (l Local) Start(ctx context.Context, setup Setup, f Fault) (Cluster, error)
 	if setup.StoreDelay > 0 {
 		c.rig.Bucket.SetLatency(fault.Latency{Median: setup.StoreDelay, P99: setup.StoreDelay})
 	}
+	if setup.SyncDelay > 0 {
+		c.disk.Delay = setup.SyncDelay
+	}
+	if setup.StoreLink > 0 {
+		c.rig.Bucket.ShareLink(setup.StoreLink*1_000_000, isUpload)
+	}
 	if setup.StoreLimit > 0 {
 		c.limitUploads(setup.StoreLimit)
 	}
@@ -142,11 +148,15 @@ type localCluster struct {
 	readLog atomic.Pointer[readLog]
 }
 
+func isUpload(r fault.Request) bool {
+	return r.Method == http.MethodPut && strings.Contains(r.Key, "/data/")
+}
+
 // limitUploads has the bucket refuse uploads of data past so many a second, as Amazon S3 does under one prefix.
 func (c *localCluster) limitUploads(perSecond int) {
 	limit := rate.NewLimiter(rate.Limit(perSecond), perSecond)
 	c.rig.Bucket.Inject(fault.BucketFault{Effect: fault.Reject, Status: http.StatusServiceUnavailable, Match: func(r fault.Request) bool {
-		if r.Method != http.MethodPut || !strings.Contains(r.Key, "/data/") {
+		if !isUpload(r) {
 			return false
 		}
 		c.uploads.Add(1)

@@ -20,13 +20,15 @@ const (
 	firstRate  = 50
 	rampFactor = 1.3
 	rampStep   = 3 * time.Second
-	// recoveryTime is how long the cluster is watched once an overload has ended.
-	recoveryTime = 15 * time.Second
+	// The cluster is watched for calmTime before an overload, and for recoveryTime once that has ended.
+	calmTime, recoveryTime = 10 * time.Second, 15 * time.Second
 	// On a store with a limit, posts go in turn to the tables that it could take in spreadTime. So no flush has two
 	// for one table, and each costs an upload.
 	spreadTime = 10
 	// One gateway in lateEvery runs lateSeconds behind the others.
 	lateEvery, lateSeconds = 9, 150
+	// Another sender offers modestShare of what fits throughout.
+	modestShare = 0.05
 )
 
 // scarce makes each resource the one that runs out first.
@@ -34,11 +36,16 @@ var scarce = map[string]func(*Setup){
 	"cores":  func(s *Setup) { s.WriterCores = cmp.Or(s.WriterCores, 2) },
 	"memory": func(s *Setup) { s.WriterMemory = cmp.Or(s.WriterMemory, 512) },
 	// With no compactor, all that the store takes is for ingest.
-	"store": func(s *Setup) { s.StoreLimit, s.Compactors = cmp.Or(s.StoreLimit, 100), 0 },
+	"store":     func(s *Setup) { s.StoreLimit, s.Compactors = cmp.Or(s.StoreLimit, 100), 0 },
+	"bandwidth": func(s *Setup) { s.StoreLink, s.Compactors = cmp.Or(s.StoreLink, 10), 0 },
+	// A disk carries no points. It bounds them by how long each stays in memory.
+	"disk": func(s *Setup) {
+		s.SyncDelay, s.WriterMemory = cmp.Or(s.SyncDelay, 200*time.Millisecond), cmp.Or(s.WriterMemory, 2048)
+	},
 }
 
-// overload finds how many posts a second the leader can save, offers it twice that, and then half. All go to the
-// leader, whose consensus has the most to lose.
+// overload finds how many posts a second the leader can save, offers it several times that, and then half. All go to the
+// leader, whose consensus has the most to lose. A modest sender and the windows of a small table show what others suffer.
 func (r *run) overload(ctx context.Context) error {
 	if err := r.needKeelson(); err != nil {
 		return err
@@ -47,32 +54,47 @@ func (r *run) overload(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	p := &poster{writer: leader.(*keelsonNode), feed: r.feedOf("overload"), doubted: map[int]bool{}}
-	p.feed.Start = time.Now().Add(-time.Hour).Truncate(time.Hour).UnixNano()
+	p, modest := r.newPoster(leader, "overload"), r.newPoster(leader, "modest")
 	fits := float64(r.StoreLimit)
 	if p.tables = spreadTime * r.StoreLimit; fits == 0 {
 		fits = p.findLimit(ctx)
 		machine.Sleep(ctx, recoveryTime)
 	}
 	r.tell("%.0f posts a second fit", fits)
-	calm := p.offer(ctx, fits/2, 2*rampStep).wait()
+	offerBoth := func(rate float64, length time.Duration) (flood, other *offer) {
+		var both sync.WaitGroup
+		both.Go(func() { flood = p.offer(ctx, rate, length) })
+		both.Go(func() { other = modest.offer(ctx, modestShare*fits, length) })
+		both.Wait()
+		return flood, other
+	}
+	calm, otherInCalm := offerBoth(fits/2, calmTime)
+	calm.wait()
 	waits := r.consensusWaits(ctx)
 	before := r.uploads()
-	during := p.offer(ctx, 2*fits, r.Duration)
-	after := p.offer(ctx, fits/2, recoveryTime).wait()
-	during.wait()
-
 	row := Row{Scenario: "overload-" + r.Resource}
+	var during, other, after *offer
+	err = r.besideLiveWindows(ctx, &row, r.smallFeed("live"), func() error {
+		during, other = offerBoth(r.Times*fits, r.Duration)
+		after = p.offer(ctx, fits/2, recoveryTime).wait()
+		return nil
+	})
+	if err != nil {
+		return err
+	}
 	row.add("fits_points_per_s", fits*turbines.PointsPerPost)
-	row.add("saved_percent_of_fits", 100*during.savedPerSecond()/fits)
+	row.add("saved_percent_of_fits", 100*(during.wait().savedPerSecond()+other.wait().savedPerSecond())/fits)
 	row.latency("saved", during.latencies(saved))
 	row.count("refused", int64(during.latencies(refused).count()))
 	row.latency("refused", during.latencies(refused))
 	row.trouble("failed", int64(during.latencies(failed).count()))
 	if r.StoreLimit > 0 { // Each post after the overload is taken to need one request, so all the others count here.
 		extra := r.uploads() - before - int64(after.latencies(saved).count())
-		row.add("requests_per_saved", float64(extra)/float64(max(1, during.latencies(saved).count())))
+		row.add("requests_per_saved", float64(extra)/float64(max(1, during.latencies(saved).count()+other.latencies(saved).count())))
 	}
+	row.latency("other_in_calm", otherInCalm.wait().latencies(saved))
+	row.latency("other", other.latencies(saved))
+	row.trouble("other_unsaved", int64(len(other.posts)-other.latencies(saved).count()))
 	row.ms("normal_again", after.lastWorseThan(2*calm.latencies(saved).worst()))
 	waits(&row)
 	_, lastTerm, err := r.leader(ctx)
@@ -84,7 +106,13 @@ func (r *run) overload(ctx context.Context) error {
 		row.mib("peak_memory", used.peakMemory)
 	}
 	r.publish(row)
-	return p.check(ctx, r)
+	return errors.Join(p.check(ctx, r), modest.check(ctx, r))
+}
+
+func (r *run) newPoster(writer Node, table string) *poster {
+	p := &poster{writer: writer.(*keelsonNode), feed: r.feedOf(table), doubted: map[int]bool{}}
+	p.feed.Start = time.Now().Add(-time.Hour).Truncate(time.Hour).UnixNano()
+	return p
 }
 
 // uploads returns how many a store with a limit has been sent.

@@ -28,6 +28,8 @@ type Setup struct {
 	WriterCores  int           `help:"Pin each writer to so many cores of its own. It needs Linux and taskset." json:"writer_cores,omitempty"`
 	WriterMemory int           `placeholder:"MIB" help:"Limit each writer's memory, as a container of so many MiB would." json:"writer_memory_mib,omitempty"`
 	StoreLimit   int           `help:"Let the bucket take only so many uploads of data a second, and answer the rest with 503." json:"store_limit,omitempty"`
+	StoreLink    int           `placeholder:"MB" help:"Let all uploads of data share a link of so many MB a second." json:"store_link_mb,omitempty"`
+	SyncDelay    time.Duration `help:"Let each sync of a node's disk take this long." json:"sync_delay_ns,omitempty"`
 	StoreDelay   time.Duration `help:"Let each request to the bucket take this long." json:"store_delay_ns,omitempty"`
 	Realistic    bool          `help:"Add TLS, 2 ms between nodes, a 5 ms fsync, and a bucket that takes 40 ms (300 ms at p99) and carries 85 MB/s for each request." json:"realistic"`
 	Batch        bool          `help:"Let concurrent changes share a request, as the Go client does." json:"batch"`

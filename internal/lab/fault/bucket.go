@@ -16,6 +16,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // Request is what a node asked of the bucket.
@@ -102,6 +104,8 @@ type Bucket struct {
 	mu        sync.Mutex
 	latency   Latency
 	perMiB    time.Duration
+	link      *rate.Limiter
+	usesLink  func(Request) bool
 	injected  []*Injection
 	endpoints []*http.Server
 }
@@ -146,6 +150,31 @@ func (b *Bucket) Narrow(bytesPerSecond int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.perMiB = time.Second << 20 / time.Duration(bytesPerSecond)
+}
+
+// linkChunk is what one request sends in a turn on a shared link.
+const linkChunk = 16 << 10
+
+// ShareLink has the bodies of some requests share a number of bytes a second, in turns.
+func (b *Bucket) ShareLink(bytesPerSecond int, uses func(Request) bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.link, b.usesLink = rate.NewLimiter(rate.Limit(bytesPerSecond), 4*linkChunk), uses
+}
+
+// crossLink hangs up on a sender that leaves meanwhile. The rest of its body then takes no turn.
+func (b *Bucket) crossLink(ctx context.Context, r Request) {
+	b.mu.Lock()
+	link, uses := b.link, b.usesLink
+	b.mu.Unlock()
+	if link == nil || !uses(r) {
+		return
+	}
+	for chunk := range slices.Chunk(r.Body, linkChunk) {
+		if link.WaitN(ctx, len(chunk)) != nil {
+			hangUp()
+		}
+	}
 }
 
 func (b *Bucket) transmission(bytes int64) time.Duration {
@@ -204,6 +233,7 @@ func (b *Bucket) serve(node string, w http.ResponseWriter, r *http.Request) {
 	exchange := Exchange{Request: describe(node, r), Arrived: time.Now()}
 	in, latency := b.fate(exchange.Request)
 	time.Sleep(latency/2 + b.transmission(r.ContentLength))
+	b.crossLink(r.Context(), exchange.Request)
 	if in != nil {
 		switch in.fault.Effect {
 		case Reject:
