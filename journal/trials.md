@@ -89,6 +89,8 @@ Small checks alone had a regression. A leader whose executor failed only on a wh
 
 A job that fails for all, as on a damaged file, is rehearsed at most 8 times in 8 minutes by each follower. At first it was 29 times: the record of its rest was forgotten just as the rest ended.
 
+The simulator then drew a run with an older fault. A follower with a troubled bucket was in a trial when it won the lead, and that trial ran on for 12 s. Trials and matches share one task, so it answered no pass meanwhile, and a rollup was late. A pass now ends that trial.
+
 ## What is left
 
 The leader must fail 14 rehearsals in a row, so that a chance failure which all share moves nothing. With a long job that takes longer than P4 allows.
