@@ -73,23 +73,21 @@ func (in *Service) write(r *http.Request, o options) (err error) {
 	if policy := in.catalog.Policy(""); policy.Stale {
 		return errors.New("nothing was written: this writer has not caught up with a majority of the writers" + policy.StaleNote)
 	}
-	// Keeping a body costs a third as much as parsing it, so one that has no room is not kept.
-	from := senderOf(r)
-	if err := in.room.check(from, requestBytes+max(r.ContentLength, 0)); err != nil {
+	admitted, err := in.room.admit(senderOf(r), requestBytes+min(max(r.ContentLength, 0), maxBodyBytes))
+	if err != nil {
 		return err
 	}
-	held := openAccount(r, in.memory, &in.deposits)
+	defer func() { in.discharge(admitted, err) }()
+	held := openAccount(r, admitted.turnsAt(in.memory), &in.deposits)
 	defer held.close()
 	body, err := readBody(r, held)
 	if err != nil {
 		return err
 	}
 	begun := in.catalog.BeginWrite(r) // Its deadline runs while it waits for a core.
-	admitted, err := in.room.admit(from, requestBytes+body.sent)
-	if err != nil {
+	if err := admitted.arrive(requestBytes + body.sent); err != nil {
 		return err
 	}
-	defer func() { in.discharge(admitted, err) }()
 	if err := in.saveWhole(r.Context(), begun, admitted, body, o); !errors.Is(err, errNeedsParts) {
 		return err
 	}

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -14,6 +15,8 @@ const (
 	turnMemory = 2 * time.Second
 	// A sender has up to placesPerCore writes in the line for the cores, so another's waits behind only a few.
 	placesPerCore = 2
+	// A write has its place for arrivalTime while its body arrives. So a slow client, or a length that is only announced, keeps nobody out.
+	arrivalTime = time.Second
 )
 
 var errNoRoom = model.Refuse(model.Overloaded, "this writer holds as many points as it can save in time")
@@ -28,16 +31,16 @@ type room struct {
 	held    int64
 	senders map[sender]*share
 	outside outside
-	// waits and flushes are the steps that are under way, oldest first.
-	waits   []*ticket
-	flushes []*flushing
+	// These are the steps that are under way, oldest first.
+	arrivals, waits []*ticket
+	flushes         []*flushing
 }
 
 // share is what one sender holds.
 type share struct {
 	bytes int64
-	// inLine has an element for each of its writes that waits for a core, or has one.
-	inLine chan struct{}
+	// inLine has an element for each of its writes that waits for a core, or has one, and atMemory for the one that waits for memory.
+	inLine, atMemory chan struct{}
 }
 
 // outside is the place of one write beside the room, so that none is too large, and none that hangs keeps all others out.
@@ -48,7 +51,7 @@ type outside struct {
 	wanted time.Time
 }
 
-// ticket is the place of one write, from when its body has arrived until it is answered. Its room's lock guards it.
+// ticket is the place of one write, from its headers until it is answered. Its room's lock guards it.
 type ticket struct {
 	stay
 	room   *room
@@ -56,39 +59,74 @@ type ticket struct {
 	share  *share
 	// charged is what it counts for in the room.
 	charged int64
-	// waiting is when it began to wait for a core.
+	// waiting is when it began to wait for its body, or for a core.
 	waiting time.Time
-	ended   bool
+	// ended is set while it has no place.
+	arrived, ended bool
 }
 
 func newRoom(cores model.Cores) *room { return &room{cores: cores, senders: map[sender]*share{}} }
 
-// check refuses a write that admit would, and takes nothing. It spares keeping the body.
-func (r *room) check(from sender, bytes int64) error {
+// admit returns a ticket that must be ended. It comes before the body, which costs a third as much to keep as to parse.
+func (r *room) admit(from sender, announced int64) (*ticket, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	_, err := r.place(time.Now(), from, bytes)
-	return err
+	t := &ticket{room: r, sender: from, waiting: time.Now()}
+	if err := r.seat(t.waiting, t, announced); err != nil {
+		return nil, err
+	}
+	r.arrivals = append(r.arrivals, t)
+	return t, nil
 }
 
-// admit returns a ticket that must be ended.
-func (r *room) admit(from sender, bytes int64) (*ticket, error) {
+// arrive judges a write anew if it has lost its place, or is larger than it announced.
+func (t *ticket) arrive(bytes int64) error {
+	r := t.room
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
-	inside, err := r.place(now, from, bytes)
+	r.arrivals = without(r.arrivals, t)
+	if t.ended || bytes != t.bytes {
+		r.unseat(t)
+		if err := r.seat(now, t, bytes); err != nil {
+			return err
+		}
+	}
+	t.stay, t.arrived = r.bound.begin(now, bytes), true
+	return nil
+}
+
+func (r *room) seat(now time.Time, t *ticket, bytes int64) error {
+	inside, err := r.place(now, t.sender, bytes)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if r.senders[from] == nil {
-		r.senders[from] = &share{inLine: make(chan struct{}, placesPerCore*r.cores.Size())}
+	if r.senders[t.sender] == nil {
+		r.senders[t.sender] = &share{inLine: make(chan struct{}, placesPerCore*r.cores.Size()), atMemory: make(chan struct{}, 1)}
 	}
-	t := &ticket{stay: r.bound.begin(now, bytes), room: r, sender: from, share: r.senders[from]}
+	t.share, t.bytes, t.ended = r.senders[t.sender], bytes, false
 	t.share.bytes += bytes
 	if r.charge(t, bytes); !inside {
 		r.moveOutside(t)
 	}
-	return t, nil
+	return nil
+}
+
+func (r *room) unseat(t *ticket) {
+	if t.ended {
+		return
+	}
+	r.charge(t, 0)
+	if t.ended = true; r.outside.ticket == t {
+		r.outside.ticket = nil
+	}
+	if t.share.bytes -= t.bytes; t.share.bytes == 0 {
+		delete(r.senders, t.sender)
+	}
+}
+
+func without(tickets []*ticket, t *ticket) []*ticket {
+	return slices.DeleteFunc(tickets, func(other *ticket) bool { return other == t })
 }
 
 func (r *room) place(now time.Time, from sender, bytes int64) (inside bool, _ error) {
@@ -149,12 +187,10 @@ func (t *ticket) end(saved bool) {
 	r := t.room
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.charge(t, 0)
-	if t.ended = true; r.outside.ticket == t {
-		r.outside.ticket = nil
+	r.unseat(t)
+	if t.arrived {
+		r.bound.end(time.Now(), t.stay, saved)
+	} else {
+		r.arrivals = without(r.arrivals, t)
 	}
-	if t.share.bytes -= t.bytes; t.share.bytes == 0 {
-		delete(r.senders, t.sender)
-	}
-	r.bound.end(time.Now(), t.stay, saved)
 }

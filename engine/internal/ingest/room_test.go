@@ -15,6 +15,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 	"github.com/tidewell-grid/keelson/txn"
@@ -163,20 +166,76 @@ func TestAFloodLeavesRoomForAnotherSender(t *testing.T) {
 }
 
 func TestSendersOfLargeWritesTakeTurns(t *testing.T) {
+	for _, patientReturns := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newFakeNode().Ingest.room
+			r.bound = bound{size: leastRoom, until: time.Now().Add(storeMemory), store: narrow}
+			const eager, patient, large = 1, 2, 2 * leastRoom
+			first, _ := r.admit(eager, large)
+			if _, err := r.admit(patient, large); err == nil {
+				t.Fatal("two writes were let past the room")
+			}
+			first.end(false)
+			if _, err := r.admit(eager, large); err == nil {
+				t.Fatal("the sender that was refused is not next")
+			}
+			if patientReturns {
+				if _, err := r.admit(patient, large); err != nil {
+					t.Error("the sender that was refused is refused again")
+				}
+				return
+			}
+			time.Sleep(turnMemory + 1)
+			if _, err := r.admit(eager, large); err != nil {
+				t.Error("the turn is kept for a sender that has not come back")
+			}
+		})
+	}
+}
+
+func TestBodiesThatAreArrivingHaveTheirPlacesOnlyForAMoment(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newFakeNode().Ingest.room
 		r.bound = bound{size: leastRoom, until: time.Now().Add(storeMemory), store: narrow}
-		const eager, patient, large = 1, 2, 2 * leastRoom
-		first, _ := r.admit(eager, large)
-		if _, err := r.admit(patient, large); err == nil {
-			t.Fatal("two writes were let past the room")
+		const from, small = 1, leastRoom / 10
+		fill := func() (tickets []*ticket) {
+			for range 100 {
+				if admitted, err := r.admit(from, small); err == nil {
+					tickets = append(tickets, admitted)
+				}
+			}
+			return tickets
 		}
-		first.end(false)
-		if r.check(eager, large) == nil || r.check(patient, large) != nil {
-			t.Error("the sender that was refused is not next")
+		slow := fill()
+		time.Sleep(arrivalTime)
+		prompt := fill()
+		if len(slow) > 10 || len(prompt) != len(slow) {
+			t.Fatalf("a room for 10 let %d bodies arrive, and then %d", len(slow), len(prompt))
 		}
-		if time.Sleep(turnMemory + 1); r.check(eager, large) != nil {
-			t.Error("the turn is kept for a sender that has not come back")
+		if prompt[0].arrive(small) != nil || slow[0].arrive(small) == nil {
+			t.Error("the place is not that of the prompt one")
+		}
+		for _, admitted := range append(slow, prompt...) {
+			admitted.end(false)
+		}
+		if r.held != 0 || r.bound.held != 0 || len(r.senders)+len(r.arrivals) > 0 {
+			t.Errorf("an empty room holds %d bytes, of %d senders", r.held, len(r.senders))
+		}
+	})
+}
+
+func TestAFloodLeavesMemoryForAnotherSender(t *testing.T) {
+	const seconds = 4
+	synctest.Test(t, func(t *testing.T) {
+		n, _ := onStore(t, 100*time.Millisecond, rate.Inf)
+		n.Budget = budget.New(budget.Config{Heap: 6 << 20})
+		n.Ingest = New(n, n.Ingest.queue.uploader.objects)
+		var flood *offered
+		var both sync.WaitGroup
+		both.Go(func() { flood = offer(n, 200, seconds, func(int) string { return batchOf("loud") }) })
+		other := offer(n, 2, seconds, func(int) string { return batchOf("quiet") })
+		if both.Wait(); other.saved.Load() != 2*seconds || flood.saved.Load() > 200*seconds/2 {
+			t.Errorf("%d of the other sender's writes were saved, and %d of the flood's", other.saved.Load(), flood.saved.Load())
 		}
 	})
 }

@@ -14,6 +14,10 @@ import (
 
 // noteSlowSteps needs the lock.
 func (r *room) noteSlowSteps(now time.Time) {
+	for len(r.arrivals) > 0 && now.Sub(r.arrivals[0].waiting) >= arrivalTime {
+		r.unseat(r.arrivals[0])
+		r.arrivals = r.arrivals[1:]
+	}
 	if len(r.waits) > 0 {
 		r.bound.waiting(now, now.Sub(r.waits[0].waiting))
 	}
@@ -54,6 +58,25 @@ func (l line) Acquire(ctx context.Context) (func(), error) {
 	}, nil
 }
 
+// turns is the memory as one write gets it.
+type turns struct {
+	model.Memory
+	place chan struct{}
+}
+
+func (t *ticket) turnsAt(memory model.Memory) model.Memory { return turns{memory, t.share.atMemory} }
+
+// Reserve first waits for the sender's one place, so that senders have the memory in turns.
+func (m turns) Reserve(ctx context.Context, table string, bytes int64) (model.Reservation, error) {
+	select {
+	case m.place <- struct{}{}:
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	defer func() { <-m.place }()
+	return m.Memory.Reserve(ctx, table, bytes)
+}
+
 func (t *ticket) timeWait() (end func()) {
 	r := t.room
 	r.mu.Lock()
@@ -63,7 +86,7 @@ func (t *ticket) timeWait() (end func()) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		t.waited = max(t.waited, time.Since(t.waiting))
-		r.waits = slices.DeleteFunc(r.waits, func(other *ticket) bool { return other == t })
+		r.waits = without(r.waits, t)
 	}
 }
 
