@@ -31,11 +31,8 @@ func KindsOf(details model.Details, field string) (kinds []points.Kind) {
 type Record struct {
 	kind points.Kind
 	// count is that of the points which it has been given, by themselves or in cells.
-	count uint64
-	// loose has the points of an area or of states. A late one may yet come between any two, so each is kept.
-	loose points.List
-	// inOrder is how many of those are known to be.
-	inOrder   int
+	count     uint64
+	loose     loose
 	stretches []Stretch
 	// reach is the end of the window that the last stretch ends in.
 	reach  int64
@@ -51,15 +48,12 @@ func (r *Record) AddPoints(kind points.Kind, times []int64, bits []uint64, text 
 		return
 	}
 	r.count += uint64(len(times))
-	for i, at := range times {
-		switch p := (points.Point{Time: at, Kind: kind, Bits: bits[i]}); {
-		case r.kind == points.Sketch:
-			r.sketch.addNumber(p.Number())
-		case kind == points.Text:
-			r.loose.Add(points.Point{Time: at, Kind: kind, Text: text(p.Bits)})
-		default:
-			r.loose.Add(p)
-		}
+	if r.kind != points.Sketch {
+		r.loose.add(kind, times, bits, text)
+		return
+	}
+	for _, cell := range bits {
+		r.sketch.addNumber(points.Point{Kind: kind, Bits: cell}.Number())
 	}
 }
 
@@ -87,7 +81,7 @@ func (r *Record) AddCell(cell string, window model.Span) {
 // Merge takes all that another has, and leaves that as it is.
 func (r *Record) Merge(other *Record) {
 	r.count += other.count
-	r.loose.Append(&other.loose)
+	r.loose.merge(&other.loose)
 	for _, s := range other.stretches {
 		s.States = slices.Clone(s.States)
 		r.stretches = append(r.stretches, s)
@@ -99,7 +93,7 @@ func (r *Record) Merge(other *Record) {
 func (r *Record) Settle() {
 	r.sketch.compact()
 	if whole, known := r.Stretch(); known {
-		r.loose, r.inOrder, r.stretches = points.List{}, 0, []Stretch{whole}
+		r.loose, r.stretches = loose{}, []Stretch{whole}
 	}
 }
 
@@ -125,10 +119,9 @@ func (r *Record) Covers(kind points.Kind, count, texts uint64) bool {
 // Stretch joins all of its points and cells. That fails if it has none, or if some lie among each other.
 func (r *Record) Stretch() (whole Stretch, known bool) {
 	parts := slices.Clone(r.stretches)
-	if r.loose.Len() > 0 {
-		r.sortLoose()
-		own, distinct := stretchOf(r.kind, &r.loose)
-		if !distinct {
+	if r.loose.list.Len() > 0 {
+		own, known := r.loose.stretch(r.kind)
+		if !known {
 			return whole, false
 		}
 		parts = append(parts, own)
@@ -147,25 +140,17 @@ func (r *Record) Stretch() (whole Stretch, known bool) {
 	return whole, true
 }
 
-func (r *Record) sortLoose() {
-	unchecked := r.loose.Times[max(r.inOrder-1, 0):]
-	if r.inOrder = r.loose.Len(); slices.IsSorted(unchecked) {
-		return
-	}
-	all := make([]points.Point, r.loose.Len())
-	for i := range all {
-		all[i] = r.loose.At(i)
-	}
-	slices.SortFunc(all, func(a, b points.Point) int { return cmp.Compare(a.Time, b.Time) })
-	r.loose.Reset()
-	for _, p := range all {
-		r.loose.Add(p)
-	}
-}
-
 // Cell returns what a window stores, given its count of points and of Texts. That is empty if the detail is unknown, or of no point.
 func (r *Record) Cell(count, texts uint64) string {
-	if r == nil || r.count == 0 || !r.Covers(r.kind, count, texts) {
+	if r == nil || r.count == 0 {
+		return ""
+	}
+	if r.kind != points.Sketch { // The copy joins the points only once, and leaves them for a late one.
+		settled := *r
+		settled.Settle()
+		r = &settled
+	}
+	if !r.Covers(r.kind, count, texts) {
 		return ""
 	}
 	var out writer
@@ -180,11 +165,11 @@ func (r *Record) Cell(count, texts uint64) string {
 
 // Bytes estimates its memory. The strings of single points are shared with others.
 func (r *Record) Bytes() int {
-	const stretchBytes, stateBytes = 128, 64
+	const stretchBytes, stateBytes, stringBytes = 128, 64, 16
 	if r == nil {
 		return 0
 	}
-	bytes := r.loose.Bytes() + r.sketch.bytes() + cap(r.stretches)*stretchBytes
+	bytes := r.loose.list.Bytes() + cap(r.loose.texts)*stringBytes + r.sketch.bytes() + cap(r.stretches)*stretchBytes
 	if len(r.stretches) > 0 {
 		last := &r.stretches[len(r.stretches)-1]
 		bytes += len(r.stretches) * len(last.States) * (stateBytes + len(last.Last.Text))

@@ -71,14 +71,3 @@ func (s *Stretch) join(kind points.Kind, next *Stretch) bool {
 	}
 	return true
 }
-
-// stretchOf takes some points in order of time. It fails if two are of one instant.
-func stretchOf(kind points.Kind, all *points.List) (s Stretch, distinct bool) {
-	s.First, s.Last = all.At(0), all.At(0)
-	for i := 1; i < all.Len(); i++ {
-		if !s.extend(kind, all.At(i)) {
-			return s, false
-		}
-	}
-	return s, true
-}

@@ -28,7 +28,7 @@ const detailCode = "engine/internal/detail/"
 
 var detailPlants = []plant{
 	{"late points are taken in the order in which they come", "shows no details", []edit{
-		{detailCode + "detail.go", "		r.sortLoose()\n", ""},
+		{detailCode + "loose.go", "	l.sort()\n", ""},
 	}},
 	{"the area between two windows is left out", "for the integral", []edit{
 		{detailCode + "stretch.go", "	if !s.extend(kind, next.First) {", "	defer func(area float64) { s.Area = area }(s.Area + next.Area)\nif !s.extend(kind, next.First) {"},
