@@ -126,6 +126,32 @@ func TestAnswersStayTheSameOnceTheirPointsHaveExpired(t *testing.T) {
 	compare("with the first 30 hours in rollups", true)
 	c.expire("aged_10m", detailedHour(12).Add(time.Minute), detailedHour(12))
 	compare("with the first 12 hours only in the second rollup", true)
+	compareCutRanges(c, r)
+}
+
+// compareCutRanges asks for ranges that begin and end at any second. Only the steps at their ends may be left out.
+func compareCutRanges(c cluster, r *rand.Rand) {
+	const step = 2 * 3600_000
+	for range 100 {
+		from := detailedStart.UnixMilli() + r.Int64N(30*3600)*1000
+		until := from + 3*step + r.Int64N(10*3600)*1000
+		call := []string{"integral(kw)", "duration_in(state, 'run')", "stddev(kw)"}[r.IntN(3)]
+		statement := fmt.Sprintf("SELECT %s FROM %%s WHERE turbine = 't%d' AND time >= %dms AND time < %dms GROUP BY time(2h) fill(none)%s",
+			call, r.IntN(3), from, until, []string{"", " ORDER BY time DESC"}[r.IntN(2)])
+		got, want := c.ask(fmt.Sprintf(statement, "aged")), c.ask(fmt.Sprintf(statement, "kept"))
+		if len(got.Series) == 0 || len(want.Series) == 0 {
+			c.t.Fatalf("%s\n got %s\nwant %s", statement, spell(got), spell(want))
+		}
+		got.Series[0].Name = "kept"
+		want.Series[0].Values = slices.DeleteFunc(want.Series[0].Values, func(row []any) bool {
+			at, _ := row[0].(json.Number).Int64()
+			isGiven := slices.ContainsFunc(got.Series[0].Values, func(given []any) bool { return given[0] == row[0] })
+			return !isGiven && len(got.Messages) > 0 && (at < from || at+step > until)
+		})
+		if wrong := difference(got, want); wrong != "" {
+			c.t.Fatalf("%s\n%s", statement, wrong)
+		}
+	}
 }
 
 func TestDetailsAtTheirEdges(t *testing.T) {
@@ -158,6 +184,7 @@ func TestDetailsAtTheirEdges(t *testing.T) {
 	}
 	c.answers("SELECT duration_in(code, 5, 1m) FROM m", "m [0 1]")
 	c.answers("SELECT integral(kw, 1m) FROM m WHERE"+during(0, 60), "m [0 2070]")
+	c.refuses("SELECT duration_in(*, 'run') FROM m", "the name of a field")
 	c.refuses(`SELECT duration_in(state, "run") FROM m`, "a string has single quotes")
 
 	c.expire("m", detailedHour(5), detailedHour(4))

@@ -24,13 +24,22 @@ func withoutDurations(statement *influxql.SelectStatement) (_ *influxql.SelectSt
 		if !ok || c.Name != durationIn || err != nil {
 			return
 		}
-		if len(c.Args) < 2 || len(c.Args) > 3 || stateOf(c).Kind == 0 || len(c.Args) == 3 && unitOf(c, 0) <= 0 {
-			err = model.Refuse(model.Invalid, "duration_in takes a field, one of its values, and perhaps a unit, as in duration_in(state, 'run', 1h): a string has single quotes")
+		if !isWellFormedDuration(c) {
+			err = model.Refuse(model.Invalid, "duration_in takes the name of a field, one of its values, and perhaps a unit, as in duration_in(state, 'run', 1h): a string has single quotes")
 			return
 		}
 		c.Name, c.Args = "integral", slices.Delete(c.Args, 1, 2)
 	})
 	return statement, err
+}
+
+// isWellFormedDuration allows no wildcard, which would pass over the fields of strings.
+func isWellFormedDuration(c *influxql.Call) bool {
+	if len(c.Args) != 2 && (len(c.Args) != 3 || unitOf(c, 0) <= 0) {
+		return false
+	}
+	_, named := c.Args[0].(*influxql.VarRef)
+	return named && stateOf(c).Kind != 0
 }
 
 // stateOf returns the value whose duration a call asks for. It has no kind unless that is a string, a number or a boolean.

@@ -2,9 +2,12 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
+	"github.com/alecthomas/kong"
 	"github.com/influxdata/influxql"
 
 	"github.com/tidewell-grid/keelson/api"
@@ -13,10 +16,28 @@ import (
 
 // detailFlags are the options of a rollup that keep more of some fields.
 type detailFlags struct {
-	Integral    []string `placeholder:"FIELD" help:"Keep what integral needs of this field, from now on."`
-	States      []string `placeholder:"FIELD" help:"Keep the time that this field spends in each of up to 32 values, from now on."`
-	Percentiles []string `placeholder:"FIELD" help:"Keep this field's percentiles to within 1%, from now on."`
-	Forget      []string `placeholder:"FIELD" help:"Keep none of those for this field any longer, unless this command names it for one."`
+	Integral    fieldNames `placeholder:"FIELD" help:"Keep what integral needs of this field, from now on."`
+	States      fieldNames `placeholder:"FIELD" help:"Keep the time that this field spends in each of up to 32 values, from now on."`
+	Percentiles fieldNames `placeholder:"FIELD" help:"Keep this field's percentiles to within 1%, from now on."`
+	Forget      fieldNames `placeholder:"FIELD" help:"Keep none of those for this field any longer, unless this command names it for one."`
+}
+
+// fieldNames are parted by commas, with or without spaces. A backslash keeps a comma within a name.
+type fieldNames []string
+
+// Decode implements kong.MapperValue. It refuses an empty value, as from a variable that is not set, which would keep nothing.
+func (f *fieldNames) Decode(ctx *kong.DecodeContext) error {
+	var list string
+	if err := ctx.Scan.PopValueInto("fields", &list); err != nil {
+		return err
+	}
+	if strings.TrimSpace(list) == "" {
+		return errors.New("it names no field")
+	}
+	for _, name := range kong.SplitEscaped(list, ',') {
+		*f = append(*f, strings.TrimSpace(name))
+	}
+	return nil
 }
 
 func (f *detailFlags) details() *api.Details {
