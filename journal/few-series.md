@@ -98,3 +98,5 @@ keelson bench dashboard-mix --realistic --small-readers --readers 2 --files 0 --
 
 Taking turns answered about three times as many, and failed fewer in each of the twelve stretches. So the order of ab93ef0d was reverted, and the gain in the table above cannot be credited to it.
 These loads are two to five times what was served, and none near the limit was compared. Two readers answer about 240 queries a second each under this overload, where the target needs 375.
+
+[A later entry](busy-readers.md) traces the collapse.

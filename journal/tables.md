@@ -52,7 +52,8 @@ An idle reader takes 76 MiB, and the export's live heap was 80. The rest is the 
 A quicker Snappy and a row with no cursor brought it down from 2.5 s.
 
 The export was later given the encoder of the stored files in place of the library's writer, and a series whose rows all have every field now reaches it as vectors. The two were not measured apart.
-On a machine with a load of 100, the day went from 1.7 to 1.8 s of processor time to 0.9 to 1.05, and took 0.8 to 0.9 s. **That still misses 0.5 s.** Decoding is 0.27 s of it, Snappy 0.23 and the gathering 0.17, half of which is lists that grow.
+On a machine with a load of 100, the day went from 1.7 to 1.8 s of processor time to 0.9 to 1.05, and took 0.8 to 0.9 s. **That still misses 0.5 s.** Plain times then added about a tenth. The fastparquet engine of pandas had read wrong times from deltas, while Polars, DuckDB and pyarrow read them rightly.
+Decoding is 0.27 s of it, Snappy 0.23 and the gathering 0.17, half of which is lists that grow.
 A part is read and then encoded, so the second core is mostly idle. To overlap the two might give 0.55 s, at the price of two parts in memory, and was not built.
 
 **The week with a condition** peaks at 315 MiB on a reader of 4 GiB if its values are random. Of that, 64 MiB is the files' chunks, which the cache keeps on purpose, and 70 the downloads that they were copied from.
