@@ -37,6 +37,10 @@ type Schedule struct {
 
 	busy  bool
 	began time.Duration
+	// reaches is the last entry that the attempt under way has offered, or zero if it is not to be outbid.
+	reaches uint64
+	// outbid is set once that attempt has made its second offer.
+	outbid bool
 	// took is the time of the last attempt that was answered.
 	took time.Duration
 	// backoff is the pause after the attempt that failed last, which ended at failed.
@@ -72,7 +76,28 @@ func (s *Schedule) Due(now time.Duration, urgency Urgency, turn Turn) bool {
 }
 
 // Begin notes that an attempt is under way.
-func (s *Schedule) Begin(now time.Duration) { s.busy, s.began = true, now }
+func (s *Schedule) Begin(now time.Duration) {
+	s.busy, s.began, s.reaches, s.outbid = true, now, 0, false
+}
+
+// Offered notes that the attempt has offered a segment which ends at an index, and that a longer one may take its place.
+func (s *Schedule) Offered(index uint64) { s.reaches = index }
+
+// OutbidDue reports whether the attempt under way should make a second offer for its key, with the entries that have
+// come since. Somebody who waits for those would otherwise wait for two writes in turn, and for the slow ones among both.
+//
+// The bucket takes only one of the two, so the chain is as if the other had never been made. A bucket that has just
+// failed or been slow gets no such extra work.
+func (s *Schedule) OutbidDue(now time.Duration, awaited uint64) bool {
+	healthy := s.backoff == 0 && s.took < timers.SlowCalls
+	return s.busy && !s.outbid && healthy && s.reaches != 0 && awaited > s.reaches && now >= s.began+timers.ArchiveAwaited
+}
+
+// Outbid notes the second offer.
+func (s *Schedule) Outbid() { s.outbid = true }
+
+// HasOutbid reports whether the last attempt has made two offers.
+func (s *Schedule) HasOutbid() bool { return s.outbid }
 
 // Answered ends an attempt to which the bucket has given an answer.
 func (s *Schedule) Answered(now time.Duration) {

@@ -20,6 +20,9 @@ import (
 // segmentBytes bounds the entries of a segment, unless it has only one.
 const segmentBytes = 4 << 20
 
+// outbidBytes bounds those of a segment that is offered beside another. A longer one takes its time for its bytes.
+const outbidBytes = 128 << 10
+
 // Extension is a segment that a writer is to offer.
 type Extension struct {
 	After chain.Cursor
@@ -60,6 +63,8 @@ type archiver struct {
 	empty bool
 	// shown is where the last segment ends that this writer has seen in the bucket, whether or not it is of this history.
 	shown model.Position
+	// offeredAfter is the segment that the last offer followed.
+	offeredAfter chain.Cursor
 	// unformed is the index of the last snapshot that this writer has loaded from before the cluster formed.
 	unformed uint64
 	// founding is set if this run has loaded the first state of its epoch.
@@ -128,6 +133,7 @@ func (c *Core) NeedsCheckpoint() bool { return c.archive.needsCheckpoint }
 func (c *Core) keepArchive() {
 	a := &c.archive
 	a.schedule.Enter(c.term())
+	c.outbid()
 	end := a.End()
 	if c.roster.Level < level.Five || c.Epoch.Standing() == epoch.Ended || c.applied.Index <= end.Last.Index || !a.schedule.Due(c.awake, a.Urgency(), c.archiveTurn()) {
 		return
@@ -152,6 +158,27 @@ func (c *Core) keepArchive() {
 	if possible || !a.proves.IsZero() {
 		a.schedule.Begin(c.awake)
 		c.World.ExtendArchive(extension)
+	}
+	if possible && !extension.Resumes && payload(extension.Entries) <= outbidBytes {
+		a.offeredAfter = end
+		a.schedule.Offered(c.applied.Index)
+	}
+}
+
+// outbid makes a second offer for the key that the call under way is to take, if one is due.
+func (c *Core) outbid() {
+	a := &c.archive
+	end := a.End()
+	if c.leading == nil || !a.schedule.OutbidDue(c.awake, min(a.Awaited(), c.applied.Index)) {
+		return
+	}
+	a.schedule.Offered(0)
+	if end != a.offeredAfter || end.Last.Index+1 < c.log.First() || c.peers.faults.Throttled || !c.Epoch.Standing().Confirms() {
+		return
+	}
+	if extension := c.extensionFrom(end, end.Last.Index); payload(extension.Entries) <= outbidBytes {
+		a.schedule.Outbid()
+		c.World.OutbidArchive(extension)
 	}
 }
 
@@ -267,7 +294,8 @@ func (c *Core) FoundInArchive(found Found) {
 			c.Epoch.Extended(proves)
 		}
 		a.shown, a.empty = found.End.Last, found.End.Number == 0
-		if c.advanceArchive(found.End, found.Own) && found.Own {
+		own := found.Own || a.schedule.HasOutbid() // The answer may be that of the offer which lost to the other.
+		if c.advanceArchive(found.End, own) && own {
 			c.peers.pulseSoon() // Their clients may be waiting.
 		}
 		if found.End.Number > a.End().Number {

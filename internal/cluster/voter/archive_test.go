@@ -459,3 +459,23 @@ func TestAHeadThatIsLostInAnOutageWhichTheLogDoesNotOutlastIsReplaced(t *testing
 	saved := s.Commit(leader).Succeeds(promised)
 	s.Await("the archive goes on", promised, func() bool { return s.Archived().Last.Index >= saved.Index })
 }
+
+// With one offer for each key, the second write would wait for the slow one, and then for its own.
+func TestAWriteDoesNotWaitForASlowSegmentBeforeIt(t *testing.T) {
+	const slow = 400 * ms
+	sim.InSeeds(t, 5, func(t *testing.T, seed uint64) {
+		s := sim.Start(t, sim.Config{Seed: seed, Writers: 3})
+		leader, followers := s.Writers()
+		s.Send(leader, s.NewWrite()).Succeeds(archivedPromptly)
+		usual, before := leader.BucketLatency, s.Archived().Number
+		leader.BucketLatency = slow
+		first := s.Send(followers[0], s.NewWrite())
+		s.Run(promptly + timers.ArchiveAwaited)
+		leader.BucketLatency = usual
+		s.Send(followers[1], s.NewWrite()).Succeeds(archivedPromptly)
+		first.Succeeds(2 * archivedPromptly)
+		s.Run(2 * slow)
+		equal(t, "the segments that were added", s.Archived().Number-before, 1)
+		equal(t, "the end of a replay", replay(t, s, s.Archived().Last.Index+1), s.Archived().Last.Index)
+	})
+}
