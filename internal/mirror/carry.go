@@ -31,12 +31,7 @@ func (m *mirror) carry(ctx context.Context) (whole bool, _ error) {
 	if s.isBehind && (wasLacking || m.backlog.unlisted != 0) {
 		return false, nil
 	}
-	reading := m.Runtime.NewGroup()
-	if s.isBehind && s.ahead == nil {
-		reading.Go(func() { s.ahead, _ = m.readNext(ctx) }) // The next round meets a failure again.
-	}
 	err := m.payDebts(ctx)
-	reading.Wait()
 	if err == nil {
 		err = m.forgiveForeign(ctx)
 	}

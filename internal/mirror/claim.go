@@ -139,10 +139,14 @@ func (m *mirror) needsListing() bool {
 	return m.purpose == standing || m.purpose == promoting && m.claim.Standby.Name != ""
 }
 
+func (m *mirror) isListed() bool {
+	return !m.needsListing() || m.source.view.Jobs().StandbyAt(m.Standby.Place.Location.String()) != nil
+}
+
 // checkListed reports whether the mirror may write the source's state. An old state may be from before the standby was added.
 func (m *mirror) checkListed(ctx context.Context) (bool, error) {
 	s := m.source
-	if !m.needsListing() || s.view.Jobs().StandbyAt(m.Standby.Place.Location.String()) != nil {
+	if m.isListed() {
 		return true, nil
 	}
 	if !s.isNews || s.isBehind {

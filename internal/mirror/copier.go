@@ -17,10 +17,13 @@ import (
 
 const (
 	// An object holds a permit for each permitBytes while it is copied, and at least one. So they bound both memory and requests.
-	permits     = 512
-	permitBytes = 1 << 20
+	// That is what a link of 10 Gbit/s has under way over 80 ms, both in objects of 100 kB and in those of 40 MB.
+	permits     = 2816
+	permitBytes = 256 << 10
+	// mostFailures is how many requests of one copying may fail before it gives up.
+	mostFailures = 512
 	// unsizedPermits are held for an object whose size is not known.
-	unsizedPermits = 16
+	unsizedPermits = 64
 	// An object is read in pieces, so many at once, since one request over a long link carries little.
 	pieceBytes = 4 << 20
 	pieceWidth = 16
@@ -53,7 +56,7 @@ func newCopier(cfg Config) *copier {
 // isLack reports whether a copy has failed because the cluster's bucket has no sound object, and not because a request has.
 func isLack(err error) bool { return errors.Is(err, bucket.ErrNotFound) || errors.Is(err, errUnsound) }
 
-// copyAll passes on how each copy has ended, one at a time. It gives up once as many requests have failed as may be under way.
+// copyAll passes on how each copy has ended, one at a time. It gives up after mostFailures.
 func (c *copier) copyAll(ctx context.Context, files iter.Seq[model.File], ended func(model.File, error)) error {
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
@@ -74,7 +77,7 @@ func (c *copier) copyAll(ctx context.Context, files iter.Seq[model.File], ended 
 			if err != nil && !isLack(err) {
 				failures++
 			}
-			if failures == permits {
+			if failures == mostFailures {
 				giveUp(err)
 			}
 		})
@@ -164,15 +167,16 @@ func (c *copier) readPieces(ctx context.Context, file model.File) ([]byte, error
 		}
 		return piece, err
 	}
-	// The last piece comes first, so that no memory is taken on the file's word alone.
-	pieces := (size-1)/pieceBytes + 1
-	last, err := readAt((pieces - 1) * pieceBytes)
-	if err != nil || pieces == 1 {
-		return last, err
+	if size <= pieceBytes {
+		return readAt(0)
+	}
+	if size > permits*permitBytes { // No more memory than the room is taken on the file's word alone.
+		if _, err := readAt((size - 1) / pieceBytes * pieceBytes); err != nil {
+			return nil, err
+		}
 	}
 	object := make([]byte, size)
-	copy(object[(pieces-1)*pieceBytes:], last)
-	err = machine.EachAtMost(c.Runtime, slices.Collect(slices.Chunk(object[:(pieces-1)*pieceBytes], pieceBytes)), pieceWidth, func(i int, into []byte) error {
+	err := machine.EachAtMost(c.Runtime, slices.Collect(slices.Chunk(object, pieceBytes)), pieceWidth, func(i int, into []byte) error {
 		piece, err := readAt(int64(i) * pieceBytes)
 		copy(into, piece)
 		return err

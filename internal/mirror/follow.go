@@ -34,9 +34,8 @@ type source struct {
 	awaited *state.View
 	// cursor is the last segment that has been read. The state is at its end, or beyond.
 	cursor archive.Cursor
-	// width is how many segments the next read asks for, and ahead holds those that were read beside the last copying.
+	// width is how many segments the next read asks for.
 	width int
-	ahead []*archive.Segment
 	// isBehind is set if the last read may have stopped short of the end. isNews is set if that read or a leap has found anything.
 	isBehind, isNews bool
 	isFenced         bool
@@ -51,18 +50,21 @@ func (m *mirror) follow(ctx context.Context) error {
 	if s == nil {
 		return m.leap(ctx)
 	}
-	segments, err := m.readNext(ctx)
+	reads, err := m.readNext(ctx)
 	if err != nil {
 		return fmt.Errorf("read %v: %w", m.Primary.Place, err)
 	}
 	s.isNews = false
-	for _, segment := range segments {
-		err := m.take(segment)
-		if errors.Is(err, errGap) {
-			return m.leap(ctx)
-		}
-		if err != nil {
-			return lasting{err}
+	for _, read := range reads {
+		s.isBehind, s.width = read.isBehind, widthAfter(read.segments)
+		for _, segment := range read.segments {
+			err := m.take(segment, read)
+			if errors.Is(err, errGap) {
+				return m.leap(ctx)
+			}
+			if err != nil {
+				return lasting{err}
+			}
 		}
 	}
 	if s.isNews {
@@ -75,22 +77,16 @@ func (m *mirror) follow(ctx context.Context) error {
 	return m.lookAround(ctx)
 }
 
-// readNext asks for twice as many segments as it last got, so that an idle cluster costs few requests.
-func (m *mirror) readNext(ctx context.Context) ([]*archive.Segment, error) {
+func (m *mirror) readNext(ctx context.Context) ([]*sighting, error) {
+	if m.scout != nil {
+		return m.scout.next(ctx)
+	}
 	s := m.source
-	if segments := s.ahead; segments != nil {
-		s.ahead = nil
-		return segments, nil
-	}
 	segments, err := m.chainIn(m.Primary, clusterOf(s.view)).Next(ctx, s.cursor, s.width)
-	if err != nil {
-		return nil, err
-	}
-	s.isBehind = len(segments) == s.width
-	s.width = widthAfter(segments)
-	return segments, nil
+	return []*sighting{{segments: segments, isBehind: len(segments) == s.width}}, err
 }
 
+// widthAfter asks for twice as many segments as the last read got, so that an idle cluster costs few requests.
 func widthAfter(segments []*archive.Segment) int {
 	largest := 1
 	for _, segment := range segments {
@@ -104,7 +100,7 @@ func widthAfter(segments []*archive.Segment) int {
 }
 
 // take replays the next segment, and adds to the backlog what the standby lacks of it.
-func (m *mirror) take(segment *archive.Segment) error {
+func (m *mirror) take(segment *archive.Segment, read *sighting) error {
 	s := m.source
 	if segment.Fence {
 		s.isFenced, s.isBehind = true, false
@@ -118,7 +114,9 @@ func (m *mirror) take(segment *archive.Segment) error {
 		m.backlog.addEntry(e)
 		for file := range s.state.Edits().Added() {
 			for object := range m.objectsOf(file) {
-				m.backlog.addDebt(debt{File: object, since: e.Index})
+				if !read.hasCopied(object) {
+					m.backlog.addDebt(debt{File: object, since: e.Index})
+				}
 			}
 		}
 	})
@@ -197,6 +195,7 @@ func (m *mirror) leap(ctx context.Context) error {
 	if m.source != nil {
 		m.Logger.Info("the archive does not go on from where the mirror is, so it leaps", "index", m.source.state.Position().Index)
 	}
+	m.dismissScout()
 	m.source = nil // Two catalogs may not fit.
 	// The standby is read first, so that another mirror cannot make the cluster seem behind it.
 	if err := m.readClaim(ctx); err != nil {

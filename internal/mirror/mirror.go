@@ -11,8 +11,8 @@
 //   - carry.go and copier.go copy the objects.
 //   - chain.go then adds one segment to the standby's own chain. Two mirrors race for it as two writers do.
 //
-// Beside that it writes checkpoints (checkpoints.go), deletes what no later state can need (sweep.go), and tells the
-// cluster how far it has come (report.go).
+// Beside that it copies ahead (scout.go), writes checkpoints (checkpoints.go), deletes what no later state can need
+// (sweep.go), and tells the cluster how far it has come (report.go).
 package mirror
 
 import (
@@ -110,6 +110,8 @@ type mirror struct {
 	source  *source
 	end     chainEnd
 	backlog backlog
+	// scout is nil unless the mirror is in step.
+	scout *scout
 	// yieldsSince is zero unless another mirror has written the last segment. It is then when this one began to wait for the next.
 	yieldsSince time.Time
 	// hashedAt is when a segment last got the state's hash.
@@ -188,6 +190,7 @@ func Once(ctx context.Context, cfg Config) (Copy, error) {
 // until goes round the loop until a condition holds. Unless its patience is zero, it gives up once rounds have failed for so long.
 func (m *mirror) until(ctx context.Context, patience time.Duration, done func() bool) error {
 	pause, worked := roundTime, m.Runtime.Now()
+	defer m.dismissScout()
 	for !done() {
 		began := m.Runtime.Now()
 		err := m.round(ctx)
@@ -202,6 +205,7 @@ func (m *mirror) until(ctx context.Context, patience time.Duration, done func() 
 			return err
 		}
 		m.noteOutcome(err)
+		m.keepScout(ctx, err)
 		var rest time.Duration
 		if err != nil {
 			rest, pause = pause, min(2*pause, longestPause)
