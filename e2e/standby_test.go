@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -113,6 +114,10 @@ func TestAMoveUnderLoadLosesNoConfirmedPoint(t *testing.T) {
 	stop()
 	if err := standby.Mirror.Wait(); err != nil {
 		t.Errorf("the mirror has ended with %v:\n%s", err, standby.Mirror.LogTail())
+	}
+
+	for _, writer := range c.Nodes(model.Writer) {
+		c.awaitPage(writer.URL()+"/readyz", http.StatusServiceUnavailable, "a promotion has ended this cluster, which goes on in "+standby.Store.Location())
 	}
 
 	north.check(north.WaitReady(north.ctx()))

@@ -261,3 +261,10 @@ No way of writing CSV prevents that. The bytes up to the end of any row are just
 | A checksum of the transfer, as gzip and HTTP's last chunk are | They are there, and make `curl` fail. It has written the bytes by then. |
 
 Only the receiver can withhold the file's name, as `keelson query --out` and `curl --remove-on-error` do. Parquet has its footer.
+
+## Writers that come before the mirror
+
+A standby that no mirror has written to is an empty prefix, and so is the place of a new cluster. The writers have the same settings in both cases, and by design no key to the first region.
+
+Three ways out were weighed, and none was built. `standby add` could mark the place, but it needs no key to any bucket today, and writers can start before it too. A flag could forbid a writer to found a cluster, but whoever forgets the order forgets the flag.
+The mirror could take over a cluster that has never had a change. It would have to fence and empty a cluster that runs, whose first write may be on its way, and a mistyped location would then end a real one.

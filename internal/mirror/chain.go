@@ -20,7 +20,7 @@ import (
 const (
 	// overdue is how long a mirror leaves the next segment to the one that wrote the last.
 	overdue = time.Second
-	// rivalWidth is how many of the other mirror's segments are asked for at once.
+	// rivalWidth is how many of the other mirror's segments are first asked for at once.
 	rivalWidth = 4
 	// hashInterval spaces the segments that carry the state's hash.
 	hashInterval = time.Second
@@ -135,20 +135,33 @@ func (m *mirror) yields(ctx context.Context) (bool, error) {
 	if m.yieldsSince.IsZero() {
 		return false, nil
 	}
-	segments, err := m.chainIn(m.Standby, m.end.Cluster).Next(ctx, m.end.Cursor, rivalWidth)
-	if err != nil {
-		return false, fmt.Errorf("read %v: %w", m.Standby.Place, err)
-	}
-	for _, segment := range segments {
-		if err := m.noteRival(segment); err != nil {
-			return false, err
-		}
+	if err := m.followRival(ctx); err != nil {
+		return false, err
 	}
 	if !m.backlog.isOwed(m.source.view, m.end) {
 		m.yieldsSince = m.Runtime.Now()
 		return false, nil
 	}
 	return m.Runtime.Now().Sub(m.yieldsSince) < overdue, nil
+}
+
+// followRival reads the other mirror's segments, to their end or until they reach the source's state.
+func (m *mirror) followRival(ctx context.Context) error {
+	for width := rivalWidth; ; {
+		segments, err := m.chainIn(m.Standby, m.end.Cluster).Next(ctx, m.end.Cursor, width)
+		if err != nil {
+			return fmt.Errorf("read %v: %w", m.Standby.Place, err)
+		}
+		for _, segment := range segments {
+			if err := m.noteRival(segment); err != nil {
+				return err
+			}
+		}
+		if len(segments) < width || !m.backlog.isOwed(m.source.view, m.end) {
+			return nil
+		}
+		width = widthAfter(segments)
+	}
 }
 
 // noteRival takes a segment of the standby that this mirror has not written.

@@ -117,6 +117,10 @@ func (e *RestError) Unwrap() error { return e.Cause }
 // with the consent to lose the rest, and otherwise returns a *RestError. It is safe to prepare and apply again after any error.
 func (p *Promotion) Apply(ctx context.Context, loseTheRest bool, options recovery.Options) (outcome Outcome, _ error) {
 	m := p.m
+	// That takes a dozen calls in turn, for which the old cluster's writes need not pause.
+	if err := bucket.Probe(ctx, m.Runtime, m.Standby.Store, "restore"); errors.Is(err, bucket.ErrUnfit) {
+		return outcome, err
+	}
 	if p.Name != "" {
 		outcome.Fenced, outcome.Shortfall = p.takeTheRest(ctx, loseTheRest)
 	}
@@ -163,6 +167,9 @@ func (p *Promotion) takeTheRest(ctx context.Context, loseTheRest bool) (fenced b
 	if shortfall != nil {
 		return true, shortfall
 	}
+	if m.source != nil { // The writers have gone on to the fence meanwhile.
+		m.source.width = max(m.source.width, 2*firstLead)
+	}
 	err := m.until(ctx, restPatience, func() bool {
 		return m.source != nil && m.source.isFenced && m.held.Load().view == m.source.view
 	})
@@ -200,7 +207,7 @@ func (c Config) fenceOld(ctx context.Context, cluster discovery.Cluster) error {
 		}
 		last = &archive.Segment{Cursor: end.Cursor}
 	}
-	return chain.FenceFrom(ctx, last.Cursor, firstLead)
+	return chain.FenceFrom(ctx, last.Cursor, firstLead, c.Standby.Place.Location.String())
 }
 
 // fenceStandby stops every mirror, and returns the state at which they have left the standby.
@@ -216,7 +223,7 @@ func (m *mirror) fenceStandby(ctx context.Context) (recovery.Promotion, error) {
 		if m.end.isFenced {
 			break
 		}
-		if err := m.chainIn(m.Standby, m.end.Cluster).FenceFrom(ctx, m.end.Cursor, 0); err != nil {
+		if err := m.chainIn(m.Standby, m.end.Cluster).FenceFrom(ctx, m.end.Cursor, 0, ""); err != nil {
 			return recovery.Promotion{}, fmt.Errorf("fence %v: %w", m.Standby.Place, err)
 		}
 	}

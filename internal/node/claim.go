@@ -169,6 +169,9 @@ func (w *writer) keepClaim(ctx context.Context) error {
 		attempt, cancel := runtime.WithTimeout(ctx, tracesTimeout)
 		own := discovery.Claim{Cluster: w.cluster, ExpectWriters: members.ExpectWriters, Level: claimable(w.cfg.Replica.View())}
 		owner, err := discovery.KeepClaim(attempt, w.records, own, func() error { return w.checkOwnBucket(attempt) })
+		if ended {
+			w.learnOfMove(attempt)
+		}
 		cancel()
 		if owner.Ends(w.cluster) {
 			if !ended && w.node.mayArchive() { // The peers may have no bucket, and hear of it in the next pulses.
@@ -183,6 +186,17 @@ func (w *writer) keepClaim(ctx context.Context) error {
 		due = runtime.Now().Add(claimInterval)
 	}
 	return nil
+}
+
+// learnOfMove reads the fence that has ended the cluster. After that of a promotion no epoch follows in this bucket.
+func (w *writer) learnOfMove(ctx context.Context) {
+	if w.knowsFence {
+		return
+	}
+	last, _ := w.archiver.chain.Listed(ctx) // It is asked again.
+	if w.knowsFence = last != nil && last.Fence; w.knowsFence {
+		w.tell(func(c *voter.Core) { c.MovedTo = last.MovesTo })
+	}
 }
 
 // checkOwnBucket returns an error unless this writer may put the claim back. One from before a restore

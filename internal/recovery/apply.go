@@ -42,8 +42,10 @@ func (r *Restore) Apply(ctx context.Context, options Options) error {
 	if r.Alive {
 		return ErrAlive
 	}
-	if err := bucket.Probe(ctx, r.cfg.Runtime, r.cfg.Store, "restore"); errors.Is(err, bucket.ErrUnfit) {
-		return err
+	if !r.Promoted { // A promotion has tried its store before it stopped the old cluster.
+		if err := bucket.Probe(ctx, r.cfg.Runtime, r.cfg.Store, "restore"); errors.Is(err, bucket.ErrUnfit) {
+			return err
+		}
 	}
 	nonce, err := r.fence(ctx)
 	if err != nil {

@@ -55,6 +55,8 @@ func (c *Core) waiting() string {
 func (c *Core) hindrance() string {
 	self, member := c.roster.Member(c.Self.ID)
 	switch {
+	case c.MovedTo != "":
+		return fmt.Sprintf("a promotion has ended this cluster, which goes on in %s; stop this node", c.MovedTo)
 	case c.Epoch.Standing() == epoch.Ended:
 		return "a restore has ended this cluster; waiting for that to finish, to join the restored one"
 	case !c.restart.Cleared() && c.restart.SharesSpoilage():

@@ -50,7 +50,7 @@ var basicPlants = []plant{
 		{"mirror/sweep.go", "if own {", "if own && false {"},
 	}},
 	{"a promotion that does not fence the old archive", Standby, nil, []edit{
-		{"mirror/promote.go", "return chain.FenceFrom(ctx, last.Cursor, firstLead)", "return nil"},
+		{"mirror/promote.go", "return chain.FenceFrom(ctx, last.Cursor, firstLead, c.Standby.Place.Location.String())", "return nil"},
 		{"mirror/promote.go", "m.source.isFenced && ", ""},
 	}},
 	{"a mirror that deletes the packs of its checkpoint", Standby, nil, []edit{

@@ -50,7 +50,8 @@ func checksum(key string, content []byte) uint64 {
 // encode returns the object for a key, and sets the segment's cursor.
 func (s *Segment) encode(key string, created int64) ([]byte, error) {
 	stored := &archivepb.Segment{
-		After: storedCursor(s.After), Created: created, Fence: s.Fence, Orders: s.Orders, Hash: s.Hash, Entries: make([]*archivepb.Entry, len(s.Entries)),
+		After: storedCursor(s.After), Created: created, Fence: s.Fence, MovesTo: s.MovesTo, Orders: s.Orders, Hash: s.Hash,
+		Entries: make([]*archivepb.Entry, len(s.Entries)),
 	}
 	if s.Resume != nil {
 		stored.Resume = s.Resume.stored()
@@ -93,7 +94,8 @@ func decode(key string, object []byte) (*Segment, error) {
 	}
 	s := &Segment{
 		After: cursorOf(stored.GetAfter()), Mirrored: Mirrored{cursorOf(stored.GetMirrored().GetSource()), stored.GetMirrored().GetCheckpoint()},
-		Fence: stored.GetFence(), Orders: stored.GetOrders(), Hash: stored.GetHash(), Entries: make([]Entry, len(stored.GetEntries())),
+		Fence: stored.GetFence(), MovesTo: stored.GetMovesTo(), Orders: stored.GetOrders(), Hash: stored.GetHash(),
+		Entries: make([]Entry, len(stored.GetEntries())),
 	}
 	if stored.GetResume() != nil {
 		s.Resume, err = checkpointOf(stored.GetResume())

@@ -37,11 +37,11 @@ func (c Chain) Next(ctx context.Context, after Cursor, most int) (following []*S
 //
 // A distant process could lose the race for the next key for ever. So unless the lead is zero, it then puts a fence so many keys
 // ahead, at which the writers stop. They may stop sooner, so it still goes on until a fence follows the last segment.
-func (c Chain) FenceFrom(ctx context.Context, last Cursor, lead int) error {
+func (c Chain) FenceFrom(ctx context.Context, last Cursor, lead int, movesTo string) error {
 	const leastWidth = 8
 	var ahead uint64
 	for {
-		stands, err := c.Extend(ctx, &Segment{After: last, Fence: true})
+		stands, err := c.Extend(ctx, &Segment{After: last, Fence: true, MovesTo: movesTo})
 		if err != nil {
 			return err
 		}
@@ -49,7 +49,7 @@ func (c Chain) FenceFrom(ctx context.Context, last Cursor, lead int) error {
 			return c.withdraw(ctx, ahead, stands.Cursor.Number)
 		}
 		if lead > 0 && ahead == 0 {
-			ahead, err = c.fenceAhead(ctx, last.Number+uint64(lead))
+			ahead, err = c.fenceAhead(ctx, last.Number+uint64(lead), movesTo)
 			lead *= 2
 		}
 		if err != nil {
@@ -72,8 +72,8 @@ func (c Chain) FenceFrom(ctx context.Context, last Cursor, lead int) error {
 }
 
 // fenceAhead returns the number, or zero if the chain has reached it already.
-func (c Chain) fenceAhead(ctx context.Context, number uint64) (uint64, error) {
-	fence := Segment{After: Cursor{Number: number - 1}, Fence: true}
+func (c Chain) fenceAhead(ctx context.Context, number uint64, movesTo string) (uint64, error) {
+	fence := Segment{After: Cursor{Number: number - 1}, Fence: true, MovesTo: movesTo}
 	object, err := fence.encode(c.Key(number), unixNano(c.Store.Time()))
 	if err != nil {
 		return 0, err

@@ -34,6 +34,7 @@ type Segment struct {
 	Orders        []*logpb.Order `protobuf:"bytes,6,rep,name=orders,proto3" json:"orders,omitempty"`
 	Hash          uint64         `protobuf:"fixed64,7,opt,name=hash,proto3" json:"hash,omitempty"`
 	Mirrored      *Mirrored      `protobuf:"bytes,20,opt,name=mirrored,proto3" json:"mirrored,omitempty"`
+	MovesTo       string         `protobuf:"bytes,21,opt,name=moves_to,json=movesTo,proto3" json:"moves_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -122,6 +123,13 @@ func (x *Segment) GetMirrored() *Mirrored {
 		return x.Mirrored
 	}
 	return nil
+}
+
+func (x *Segment) GetMovesTo() string {
+	if x != nil {
+		return x.MovesTo
+	}
+	return ""
 }
 
 type Mirrored struct {
@@ -409,7 +417,7 @@ var File_keelson_archive_v1_segment_proto protoreflect.FileDescriptor
 
 const file_keelson_archive_v1_segment_proto_rawDesc = "" +
 	"\n" +
-	" keelson/archive/v1/segment.proto\x12\x12keelson.archive.v1\x1a\x19keelson/log/v1/jobs.proto\x1a\x1bkeelson/log/v1/roster.proto\"\xd5\x02\n" +
+	" keelson/archive/v1/segment.proto\x12\x12keelson.archive.v1\x1a\x19keelson/log/v1/jobs.proto\x1a\x1bkeelson/log/v1/roster.proto\"\xf0\x02\n" +
 	"\aSegment\x120\n" +
 	"\x05after\x18\x01 \x01(\v2\x1a.keelson.archive.v1.CursorR\x05after\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\x10R\acreated\x12\x14\n" +
@@ -418,7 +426,8 @@ const file_keelson_archive_v1_segment_proto_rawDesc = "" +
 	"\aentries\x18\x05 \x03(\v2\x19.keelson.archive.v1.EntryR\aentries\x12-\n" +
 	"\x06orders\x18\x06 \x03(\v2\x15.keelson.log.v1.OrderR\x06orders\x12\x12\n" +
 	"\x04hash\x18\a \x01(\x06R\x04hash\x128\n" +
-	"\bmirrored\x18\x14 \x01(\v2\x1c.keelson.archive.v1.MirroredR\bmirrored\"^\n" +
+	"\bmirrored\x18\x14 \x01(\v2\x1c.keelson.archive.v1.MirroredR\bmirrored\x12\x19\n" +
+	"\bmoves_to\x18\x15 \x01(\tR\amovesTo\"^\n" +
 	"\bMirrored\x122\n" +
 	"\x06source\x18\x01 \x01(\v2\x1a.keelson.archive.v1.CursorR\x06source\x12\x1e\n" +
 	"\n" +
