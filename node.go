@@ -135,7 +135,7 @@ func (n *Node) assemble(member node.Config, credentials *identity.Credentials) (
 		n.quota.Quota, n.quota.Committed = c.BucketQuota, n.newlyCommitted()
 	}
 	n.service = service.New(service.Config{
-		Budget: n.budget, Replica: n.replica, Consensus: n.consensus, Pager: n.consensus.Pager(), Objects: n.Objects(),
+		Budget: n.budget, Replica: n.replica, Consensus: n.consensus, Stir: n.consensus.Stir, Pager: n.consensus.Pager(), Objects: n.Objects(),
 		Certify: n.consensus.Certify,
 	})
 	if credentials != nil && c.Role != model.Writer {
@@ -193,11 +193,11 @@ func (n *Node) Run(ctx context.Context, executor model.Executor) error {
 			return nil
 		})
 		group.Go(func() error {
-			discovery.KeepTryingLedger(member, machine.System(), n.transfers.Once(), n.config.Name, n.replica.Roster)
+			discovery.KeepTryingLedger(member, machine.System(), n.transfers.Once(), n.config.Name, n.replica.Roster, n.consensus.Rests)
 			return nil
 		})
 		group.Go(func() error {
-			maintenance.KeepTryingUploads(member, machine.System(), n.transfers.Once(), n.replica, streamer)
+			maintenance.KeepTryingUploads(member, machine.System(), n.transfers.Once(), n.replica, streamer, n.consensus.Rests)
 			return nil
 		})
 	}

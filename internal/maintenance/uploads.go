@@ -20,12 +20,12 @@ const (
 
 // KeepTryingUploads asks the store, until ctx ends, whether it would take a file of the executor's. A writer
 // that gets no points would otherwise vouch for uploads that it has never made.
-func KeepTryingUploads(ctx context.Context, runtime machine.Runtime, store bucket.Store, replica Replica, executor model.Executor) {
+func KeepTryingUploads(ctx context.Context, runtime machine.Runtime, store bucket.Store, replica Replica, executor model.Executor, rests func() bool) {
 	if executor == nil {
 		return
 	}
 	var trials uploadTrials
-	bucket.KeepOffering(ctx, runtime, store, func() (string, time.Duration) {
+	bucket.KeepOffering(ctx, runtime, store, rests, func() (string, time.Duration) {
 		view := replica.View()
 		if view == nil || !view.Started() || !trials.due(view, runtime.Now()) {
 			return "", 0

@@ -75,6 +75,10 @@ type Node struct {
 	// fileRequests admits those of paged readers to this writer.
 	fileRequests machine.Semaphore
 
+	rest rest
+	// stirred is set from a call of Stir until the next tick.
+	stirred atomic.Bool
+
 	maintainer *maintainer
 	// backlog counts the files that wait for this compactor.
 	backlog      atomic.Int64

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -43,6 +44,8 @@ type reader struct {
 	// mu guards core, which is nil once the run has ended.
 	mu   sync.Mutex
 	core *learner.Core
+	// wrote is when a compactor's last trial of a write began, or nil unless that has passed.
+	wrote atomic.Pointer[time.Time]
 }
 
 // runReader follows the log until ctx ends or something fails.
@@ -194,11 +197,25 @@ func (r *reader) TestBucket() {
 			err = nil // The store answers this node as it would any other.
 		}
 		if err == nil && r.cfg.Role == model.Compactor {
-			// Nobody waits for a merge, so a write that is merely slow passes.
-			err = bucket.ProbeWriting(r.ctx, r.cfg.Bucket.Within(timers.SlowestBucket), r.cfg.Name)
+			err = r.tryWriting()
 		}
 		r.with(func(c *learner.Core) { c.BucketTested(err) })
 	})
+}
+
+// tryWriting passes a write that is merely slow, since nobody waits for a merge.
+func (r *reader) tryWriting() error {
+	now, passed := r.cfg.Runtime.Now(), r.wrote.Load()
+	r.node.rest.observe(now, r.cfg.Replica.View(), passed != nil && r.node.backlog.Load() == 0)
+	if passed != nil && r.node.Rests() && now.Sub(*passed) < timers.RestingWrite {
+		return nil
+	}
+	if err := bucket.ProbeWriting(r.ctx, r.cfg.Bucket.Within(timers.SlowestBucket), r.cfg.Name); err != nil {
+		r.wrote.Store(nil)
+		return err
+	}
+	r.wrote.Store(&now)
+	return nil
 }
 
 // testedKey is the same on all learners, so that a fault of one object or table is one that they share.

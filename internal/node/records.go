@@ -84,7 +84,7 @@ func (w *writer) keepWitness(ctx context.Context, last model.Position, stopped f
 		var err error
 		endOthers := others.begin(ctx)
 		switch {
-		case began.Sub(wrote) >= timers.Witness:
+		case began.Sub(wrote) >= w.witnessPace():
 			if err = w.raiseWitness(ctx, &keeper); err == nil {
 				wrote = w.cfg.Runtime.Now()
 			}
@@ -108,7 +108,7 @@ func (w *writer) keepWitness(ctx context.Context, last model.Position, stopped f
 		})
 
 		due := func() time.Time { // The next write does not wait for the pace.
-			next, write := began.Add(cmp.Or(w.chores.Load().Pace, timers.Retry)), wrote.Add(timers.Witness)
+			next, write := began.Add(w.callPace()), wrote.Add(w.witnessPace())
 			if err == nil && write.After(began) && write.Before(next.Add(timers.Retry)) {
 				return write
 			}
@@ -123,6 +123,22 @@ func (w *writer) keepWitness(ctx context.Context, last model.Position, stopped f
 	}
 	w.recordWitnessed()
 	return nil
+}
+
+// witnessPace is the time between two writes of the witness.
+func (w *writer) witnessPace() time.Duration {
+	if w.node.Rests() {
+		return timers.RestingWrite
+	}
+	return timers.Witness
+}
+
+// callPace is the time between two calls of keepWitness.
+func (w *writer) callPace() time.Duration {
+	if w.node.Rests() {
+		return timers.RestingRead
+	}
+	return cmp.Or(w.chores.Load().Pace, timers.Retry)
 }
 
 // alone reports whether this is the cluster's sole writer.

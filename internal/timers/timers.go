@@ -30,6 +30,15 @@ const (
 	MaxHedge = 2 * time.Second
 )
 
+// An idle cluster.
+const (
+	// RestAfter is how long nothing must have happened to a node before it rests.
+	RestAfter = 10 * time.Second
+	// A resting node reads the bucket every RestingRead. Each kind of write that only tries it, and the witness, come every RestingWrite.
+	RestingRead  = 2 * time.Second
+	RestingWrite = 2 * time.Minute
+)
+
 // When a peer is gone.
 const (
 	// A follower waits between these for a silent leader, by the jitter that the leader has seen.

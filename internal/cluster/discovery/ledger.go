@@ -92,8 +92,8 @@ func WriteLedger(ctx context.Context, runtime machine.Runtime, store bucket.Stor
 
 // KeepTryingLedger asks the store, until ctx ends, for a write beside the ledger whose condition cannot hold.
 // A strong quorum never writes the ledger, so a store that denies it would show only once a writer is gone.
-func KeepTryingLedger(ctx context.Context, runtime machine.Runtime, store bucket.Store, writer string, members func() roster.Roster) {
-	bucket.KeepOffering(ctx, runtime, store, func() (string, time.Duration) {
+func KeepTryingLedger(ctx context.Context, runtime machine.Runtime, store bucket.Store, writer string, members func() roster.Roster, rests func() bool) {
+	bucket.KeepOffering(ctx, runtime, store, rests, func() (string, time.Duration) {
 		if r := members(); len(r.Writers()) > 1 {
 			return layout.LedgerPrefix + r.Cluster + "/" + writer, trialInterval
 		}

@@ -38,7 +38,7 @@ func TestTheLedgerIsTriedWithoutBeingWritten(t *testing.T) {
 			store := &ledgerGuard{Store: bucket.NewMemory(time.Now), denies: denies}
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second+time.Millisecond)
 			defer cancel()
-			discovery.KeepTryingLedger(ctx, machine.System(), store, "writer-1", func() roster.Roster { return members })
+			discovery.KeepTryingLedger(ctx, machine.System(), store, "writer-1", func() roster.Roster { return members }, func() bool { return false })
 			if objects, _, err := store.List(t.Context(), "", ""); store.writes != want || len(objects) > 0 || err != nil {
 				t.Errorf("denied %v: %d trials in 10 s left %v, %v", denies, store.writes, objects, err)
 			}

@@ -47,6 +47,8 @@ type Config struct {
 	Pager *paging.Pager
 	// Certify is that of the node's maintenance. Only the finish of an upgrade needs it.
 	Certify func(context.Context, *maintenance.Certification) (obstacles []string)
+	// Stir, if set, is told when somebody asks how the cluster is.
+	Stir func()
 	// Budget defaults to a modest one.
 	Budget *budget.Budget
 }
@@ -71,6 +73,7 @@ type Service struct {
 	announcing  tableTurns
 	budget      *budget.Budget
 	certifying  certifying
+	stir        func()
 
 	// cold is set until a new reader has filled its caches.
 	cold atomic.Bool
@@ -84,7 +87,7 @@ type Service struct {
 func New(cfg Config) *Service {
 	s := &Service{replica: cfg.Replica, consensus: cfg.Consensus, pager: cfg.Pager, metrics: newMetrics(), started: time.Now(), objects: cfg.Objects, inspections: semaphore.NewWeighted(maxInspections)}
 	s.budget = cmp.Or(cfg.Budget, budget.New(budget.Config{}))
-	s.certifying.run = cfg.Certify
+	s.certifying.run, s.stir = cfg.Certify, cfg.Stir
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	return s
 }
@@ -100,6 +103,13 @@ func (s *Service) Stop() { s.stop() }
 
 // Stopping reports whether Stop has been called.
 func (s *Service) Stopping() bool { return s.stopping.Err() != nil }
+
+// Stir says that somebody has asked how the cluster is.
+func (s *Service) Stir() {
+	if s.stir != nil {
+		s.stir()
+	}
+}
 
 // Status returns the node's view of the cluster, without waiting.
 func (s *Service) Status() roster.Status {

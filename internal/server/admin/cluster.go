@@ -14,6 +14,7 @@ import (
 
 // GetStatus implements api.ClusterServiceHandler.
 func (s Cluster) GetStatus(context.Context, *connect.Request[api.GetStatusRequest]) (*connect.Response[api.GetStatusResponse], error) {
+	s.node.Stir()
 	return connect.NewResponse(s.monitor.Diagnose()), nil
 }
 

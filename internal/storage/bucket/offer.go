@@ -29,15 +29,22 @@ func Offered(key string, err error) error {
 }
 
 // KeepOffering offers a write beside a key until ctx ends, so that a denial shows before that write is needed: see
-// S3.Faults. Next returns the key, or "" for none yet, and the rest that follows a success.
-func KeepOffering(ctx context.Context, runtime machine.Runtime, store Store, next func() (key string, rest time.Duration)) {
+// S3.Faults. Next returns the key, or "" for none yet, and the pause that follows a success. While the node rests, a
+// success counts for timers.RestingWrite.
+func KeepOffering(ctx context.Context, runtime machine.Runtime, store Store, rests func() bool, next func() (key string, pause time.Duration)) {
+	var passed time.Time
 	for pause := offerRetry; runtime.Sleep(ctx, pause) == nil; {
 		pause = offerRetry
+		if rests() && runtime.Now().Sub(passed) < timers.RestingWrite {
+			continue
+		}
 		if key, rest := next(); key != "" {
 			trial, cancel := runtime.WithTimeout(ctx, timers.SlowestBucket)
 			err := Offer(trial, store, key+TrialSuffix, []byte("{}"))
-			if cancel(); err == nil {
-				pause = rest
+			cancel()
+			passed = time.Time{}
+			if err == nil {
+				pause, passed = rest, runtime.Now()
 			}
 		}
 	}
