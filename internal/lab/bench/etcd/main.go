@@ -1,7 +1,7 @@
 // Command etcd measures etcd as the file catalog, with the load, the client and the checks of
 // `keelson bench`. It is a module of its own, so that etcd's dependencies stay out of the product.
 //
-//	go -C internal/lab/bench/etcd run . --keelson "$PWD/keelson" crash freeze transfer
+//	go -C internal/lab/bench/etcd run . --etcd "$PWD/etcd" --keelson "$PWD/keelson" crash freeze transfer
 package main
 
 import (
@@ -12,7 +12,6 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
-	"strings"
 	"syscall"
 	"time"
 
@@ -24,6 +23,7 @@ import (
 type command struct {
 	bench.Options `embed:""`
 
+	Etcd     string   `default:"etcd" placeholder:"PROGRAM" help:"The etcd to measure, of version 3.6 or later."`
 	Keelson  []string `type:"existingfile" placeholder:"PROGRAM" help:"Measure these keelson programs first, in the same run, with --small-readers."`
 	Timeouts []string `default:"default,tuned,fastest" enum:"default,tuned,fastest" help:"etcd's heartbeat and election timeouts: default (100 and 1,000 ms), tuned (30 and 300 ms) or fastest (10 and 100 ms)."`
 
@@ -45,26 +45,26 @@ func main() {
 	parsed.FatalIfErrorf(err)
 }
 
-func (c *command) systems(ctx context.Context) (systems []bench.System, err error) {
+func (c *command) systems() (systems []bench.System, err error) {
 	if len(c.Voters) > 0 {
 		return []bench.System{given{&cluster{system: &system{command: c}}}}, nil
 	}
-	server, err := exec.CommandContext(ctx, "go", "tool", "-n", "go.etcd.io/etcd/server/v3").Output()
+	server, err := exec.LookPath(c.Etcd)
 	if err != nil {
-		return nil, fmt.Errorf("build the etcd server that go.mod pins (run this in its directory): %w", err)
+		return nil, fmt.Errorf("name an etcd program with --etcd: %w", err)
 	}
 	for _, binary := range c.Keelson {
 		systems = append(systems, bench.Local{Binary: binary, BucketBinary: c.Keelson[0], SmallReaders: true})
 	}
 	for _, timeouts := range c.Timeouts {
-		systems = append(systems, &system{c, strings.TrimSpace(string(server)), timeouts})
+		systems = append(systems, &system{c, server, timeouts})
 	}
 	return systems, nil
 }
 
 // measure prints one line of JSON for each system.
 func (c *command) measure(ctx context.Context) error {
-	systems, err := c.systems(ctx)
+	systems, err := c.systems()
 	if err != nil {
 		return err
 	}
