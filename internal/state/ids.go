@@ -51,14 +51,16 @@ func (s *State) once(id model.ID, data []byte, apply func() error) Outcome {
 	return outcome
 }
 
-// Answered returns the answer to a change of files that has been applied already, under the same id
+// AnswerTo returns the answer to a change of files that has been applied already, under the same id
 // and with the same body. It is what a second copy in the log would get.
-func (s *State) Answered(data []byte) (Outcome, bool) {
+func (v *View) AnswerTo(data []byte) (Outcome, bool) {
 	change, isChange := cutChange(data)
-	if !isChange || s.clock.expired(change.id) {
+	if !isChange || v.clock.expired(change.id) {
 		return Outcome{}, false
 	}
-	first, body, found := s.ids.answer(change.id)
+	key := memoryKey(change.id, requestKind)
+	record, found := v.ids.Get(key[:])
+	first, body := answerIn(record)
 	return first, found && body == xxhash.Sum64(data)
 }
 

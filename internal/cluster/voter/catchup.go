@@ -21,6 +21,8 @@ type catchUp struct {
 	leader *peer
 	// fetched is set only while Raft decides whether to restore it.
 	fetched *state.State
+	// waiting is a fetched state, until all that Raft has handed over before it is applied.
+	waiting *state.State
 }
 
 func (c *Core) receiveSnapshot(leader *peer, m *raftpb.Message) {
@@ -62,6 +64,10 @@ func (c *Core) Fetched(s *state.State, err error) {
 		u.busy, u.attempts, u.retryAt = false, u.attempts+1, c.awake+2*timers.Retry
 		return
 	}
+	u.waiting = s
+	if len(c.applying) > 0 {
+		return
+	}
 	view := s.View()
 	if theirs := trust.HistoryOf(view.Position(), view.Roster()); theirs.Contradicts(c.saved()) {
 		c.stop(errGoneOn(u.leader))
@@ -78,5 +84,5 @@ func (c *Core) Fetched(s *state.State, err error) {
 		c.drain()
 	}
 	n := len(c.disk.pending)
-	u.fetched, u.attempts, u.busy = nil, 0, n > 0 && c.disk.pending[n-1].restored == s
+	u.fetched, u.waiting, u.attempts, u.busy = nil, nil, 0, n > 0 && c.disk.pending[n-1].restored == s
 }

@@ -99,7 +99,7 @@ func (r *Replica) ApplyEffects(effects *logpb.Effects) error {
 	if slices.ContainsFunc(effects.GetPatch().GetJobs().GetQueues(), func(q *logpb.QueuePatch) bool { return len(q.Chunks) > 0 }) {
 		r.fit(r.state, math.MaxInt) // Chunks come without edits, and may be stubs.
 	}
-	r.advance()
+	r.Show(r.state.View())
 	return nil
 }
 

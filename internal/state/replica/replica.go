@@ -79,6 +79,24 @@ func continues(old, next *state.View) bool {
 func (r *Replica) Apply(entries []state.Entry) []state.Outcome {
 	r.applying.Lock()
 	defer r.applying.Unlock()
+	outcomes, view := r.apply(entries)
+	if view != nil {
+		r.Show(view)
+	}
+	return outcomes
+}
+
+// ApplyUnseen is Apply, but leaves it to its caller to Show the view. That is nil if there is none to show.
+func (r *Replica) ApplyUnseen(entries []state.Entry) ([]state.Outcome, *state.View) {
+	r.applying.Lock()
+	defer r.applying.Unlock()
+	return r.apply(entries)
+}
+
+func (r *Replica) apply(entries []state.Entry) ([]state.Outcome, *state.View) {
+	if len(entries) == 0 {
+		return nil, nil
+	}
 	outcomes := make([]state.Outcome, len(entries))
 	for i, e := range entries {
 		if at := r.state.Position().Index; e.Index != at+1 {
@@ -90,7 +108,7 @@ func (r *Replica) Apply(entries []state.Entry) []state.Outcome {
 			for j := i; j < len(outcomes); j++ {
 				outcomes[j] = outcomes[i]
 			}
-			return outcomes
+			return outcomes, nil
 		}
 		if edits, hidden := r.state.Edits(), r.state.Hidden(); len(edits)+len(hidden) > 0 {
 			r.mu.Lock()
@@ -98,27 +116,16 @@ func (r *Replica) Apply(entries []state.Entry) []state.Outcome {
 			r.mu.Unlock()
 		}
 	}
-	if len(entries) > 0 {
-		r.advance()
-	}
-	return outcomes
+	return outcomes, r.state.View()
 }
 
-// advance makes visible what has been applied.
-func (r *Replica) advance() {
-	view := r.state.View()
+// Show makes visible what has been applied. It must be given the views in their order.
+func (r *Replica) Show(view *state.View) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.watermarks = r.watermarks.note(view)
 	r.breakQuiet()
 	r.publish(view)
-}
-
-// Answered is the state's Answered. It waits for Apply.
-func (r *Replica) Answered(data []byte) (state.Outcome, bool) {
-	r.applying.Lock()
-	defer r.applying.Unlock()
-	return r.state.Answered(data)
 }
 
 func (r *Replica) publish(view *state.View) {
