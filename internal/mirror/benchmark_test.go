@@ -78,6 +78,7 @@ func BenchmarkFirstCopy(b *testing.B) {
 				far := hollow{filled(b, int(files), size), size, func(bytes int64) {
 					time.Sleep(80*time.Millisecond + max(perRequest(bytes), link.ReserveN(time.Now(), int(bytes)).Delay()))
 				}}
+				defer watchHeap(b)()
 				for b.Loop() {
 					near := hollow{Store: bucket.NewMemory(time.Now), carry: func(bytes int64) { time.Sleep(perRequest(bytes)) }}
 					must(mirror.Once(b.Context(), between(far, near)))
@@ -88,11 +89,19 @@ func BenchmarkFirstCopy(b *testing.B) {
 	}
 }
 
-// BenchmarkMemoryOfTheFirstCopy reports the most that the heap grows. Its objects are tiny, and large ones add up to 512 MiB.
+// BenchmarkMemoryOfTheFirstCopy has tiny objects. Large ones add what they do in BenchmarkFirstCopy.
 func BenchmarkMemoryOfTheFirstCopy(b *testing.B) {
 	atOnce := func(int64) {}
 	far := hollow{filled(b, *benchmarkFiles, 100), 100, atOnce}
-	defer debug.SetGCPercent(debug.SetGCPercent(mirror.GCPercent))
+	defer watchHeap(b)()
+	for b.Loop() {
+		must(mirror.Once(b.Context(), between(far, hollow{Store: bucket.NewMemory(time.Now), carry: atOnce})))
+	}
+}
+
+// watchHeap collects as a mirror does. The function that it returns reports the most that the heap has grown.
+func watchHeap(b *testing.B) (report func()) {
+	percent := debug.SetGCPercent(mirror.GCPercent)
 	runtime.GC()
 	before, most := heapBytes(), uint64(0)
 	watching, stop := context.WithCancel(b.Context())
@@ -102,12 +111,12 @@ func BenchmarkMemoryOfTheFirstCopy(b *testing.B) {
 			most = max(most, heapBytes())
 		}
 	})
-	for b.Loop() {
-		must(mirror.Once(b.Context(), between(far, hollow{Store: bucket.NewMemory(time.Now), carry: atOnce})))
+	return func() {
+		stop()
+		watch.Wait()
+		debug.SetGCPercent(percent)
+		b.ReportMetric(float64(most-before)/(1<<20), "MiB")
 	}
-	stop()
-	watch.Wait()
-	b.ReportMetric(float64(most-before)/(1<<20), "MiB")
 }
 
 func heapBytes() uint64 {

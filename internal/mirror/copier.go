@@ -18,7 +18,7 @@ import (
 const (
 	// An object holds a permit for each permitBytes while it is copied, and at least one. So they bound both memory and requests.
 	// That is what a link of 10 Gbit/s has under way over 80 ms, both in objects of 100 kB and in those of 40 MB.
-	permits     = 2816
+	permits     = 3072
 	permitBytes = 256 << 10
 	// mostFailures is how many requests of one copying may fail before it gives up.
 	mostFailures = 512
