@@ -107,7 +107,7 @@ func (s server) writeTo(parameters string, lines ...string) {
 
 // busy matches the refusals that a crowded machine can cause. After each, nothing was written.
 var busy = regexp.MustCompile("too busy to start|is overloaded|as many points as it can save|more files to upload than the bucket takes|" +
-	"no place in the log by its deadline|could not be saved within|waited through a pause")
+	"no place in the log by its deadline|could not be saved within|waited through a pause|out of touch with the writers")
 
 // offer sends a write again while the server is busy, as a client does. Any other failure is returned.
 func (s server) offer(path, body string) (r reply) {

@@ -189,10 +189,11 @@ type idleHost struct {
 	budget *budget.Budget
 }
 
-func (h idleHost) Resources() model.Resources             { return h.budget }
-func (idleHost) Role() model.Role                         { return model.Writer }
-func (idleHost) Level() int                               { return int(level.Newest) }
-func (idleHost) Handle(string, model.Right, http.Handler) {}
+func (h idleHost) Resources() model.Resources                   { return h.budget }
+func (idleHost) Role() model.Role                               { return model.Writer }
+func (idleHost) Level() int                                     { return int(level.Newest) }
+func (idleHost) Handle(string, model.Right, http.Handler)       {}
+func (idleHost) HandleScoped(string, model.Right, http.Handler) {}
 
 // inMemory is objects by their keys.
 type inMemory map[string][]byte
