@@ -49,9 +49,16 @@ A query made 0.1 to 0.6 requests. **The target is missed.** The readers answered
 
 The queue for scans came after that run, and **its gain at full size is not known**. The one run with it fell on a host that withheld 1,357 s of processor time. Writes took up to 77 s there, and 69 to 76% of the queries failed.
 
+One reader was offered its share of 375 a second before and after all of these changes. That is an easier case, with one writer, three hours of history, no TLS and a bucket that always takes 40 ms. The machine was far more crowded in the second run.
+
+| Failed of 7,500; p99 in s | Cold | Calm | Being replaced |
+|---|---|---|---|
+| Before | 196; 1.2 | 0; 0.18 | 0; 0.66 |
+| After | 0; 1.7 | 0; 0.22 | 0; 0.18 |
+
 ## What bounds it
 
-A reader has 1.7 cores for 375 queries, which is 4.5 ms for each, and took about 5 in the last stretch. A profile with a day of history is flat:
+A reader has 1.7 cores for 375 queries, which is 4.5 ms for each, and took about 5 in the last stretch. A profile at 210 queries a second, with a day of history of one field, is flat:
 
 | Part | Of the profile |
 |---|---|
