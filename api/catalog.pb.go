@@ -317,7 +317,10 @@ type PendingDelete struct {
 	// If set, it applies to no file of another shard.
 	Shard *string `protobuf:"bytes,7,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
 	// As of the listing, it can still be undone. No change may remove a file that it is pending on.
-	Revocable     bool `protobuf:"varint,8,opt,name=revocable,proto3" json:"revocable,omitempty"`
+	Revocable bool `protobuf:"varint,8,opt,name=revocable,proto3" json:"revocable,omitempty"`
+	// Set if a restore has repeated an erased delete whose values are lost. Each value of tags that is not empty is then the
+	// HMAC-SHA256 of the real one under this key, in lower-case hex.
+	TagKey        string `protobuf:"bytes,9,opt,name=tag_key,json=tagKey,proto3" json:"tag_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,6 +409,13 @@ func (x *PendingDelete) GetRevocable() bool {
 		return x.Revocable
 	}
 	return false
+}
+
+func (x *PendingDelete) GetTagKey() string {
+	if x != nil {
+		return x.TagKey
+	}
+	return ""
 }
 
 // Striping picks the series whose value of a tag hashes to one of 64 stripes.
@@ -1653,7 +1663,7 @@ const file_keelson_v1_catalog_proto_rawDesc = "" +
 	"\x06_alias\"t\n" +
 	"\x04Span\x125\n" +
 	"\bmin_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\aminTime\x125\n" +
-	"\bmax_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\amaxTime\"\x8a\x03\n" +
+	"\bmax_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\amaxTime\"\xa3\x03\n" +
 	"\rPendingDelete\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x125\n" +
 	"\bmin_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aminTime\x125\n" +
@@ -1662,7 +1672,8 @@ const file_keelson_v1_catalog_proto_rawDesc = "" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x120\n" +
 	"\bstriping\x18\x06 \x01(\v2\x14.keelson.v1.StripingR\bstriping\x12\x19\n" +
 	"\x05shard\x18\a \x01(\tH\x00R\x05shard\x88\x01\x01\x12\x1c\n" +
-	"\trevocable\x18\b \x01(\bR\trevocable\x1a7\n" +
+	"\trevocable\x18\b \x01(\bR\trevocable\x12\x17\n" +
+	"\atag_key\x18\t \x01(\tR\x06tagKey\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\b\n" +

@@ -55,6 +55,9 @@ func SizeOf(f *model.File) int {
 		if !d.Striping.All() {
 			size += 2*tag + len(d.Striping.Tag)
 		}
+		if d.TagKey != "" {
+			size += tag + len(d.TagKey)
+		}
 		for key, value := range d.Tags {
 			size += tag + len(key) + len(value)
 		}
@@ -66,7 +69,7 @@ func SizeOf(f *model.File) int {
 func PendingDeleteOf(d model.Delete) *PendingDelete {
 	return &PendingDelete{
 		Id: d.ID.String(), MinTime: TimeOf(d.Span.Min), MaxTime: TimeOf(d.Span.Max),
-		Tags: d.Tags, Index: d.Index, Shard: d.Shard, Striping: StripingOf(d.Striping), Revocable: d.Revocable,
+		Tags: d.Tags, Index: d.Index, Shard: d.Shard, Striping: StripingOf(d.Striping), Revocable: d.Revocable, TagKey: d.TagKey,
 	}
 }
 
@@ -157,7 +160,7 @@ func (d *PendingDelete) Model() (model.Delete, error) {
 		return model.Delete{}, err
 	}
 	span, err := ParseSpan(d.MinTime, d.MaxTime)
-	return model.Delete{ID: id, Index: d.Index, Span: span, Tags: d.Tags, Shard: d.Shard, Striping: d.Striping.Model(), Revocable: d.Revocable}, err
+	return model.Delete{ID: id, Index: d.Index, Span: span, Tags: d.Tags, Shard: d.Shard, Striping: d.Striping.Model(), Revocable: d.Revocable, TagKey: d.TagKey}, err
 }
 
 // CommitRequestOf converts a change.

@@ -1074,8 +1074,11 @@ func (x *ListDeletesRequest) GetIndex() uint64 {
 type ListDeletesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Those that are pending or hidden, and the latest 1,000 others, oldest first.
-	Deletes       []*Deletion `protobuf:"bytes,1,rep,name=deletes,proto3" json:"deletes,omitempty"`
-	Read          *Read       `protobuf:"bytes,2,opt,name=read,proto3" json:"read,omitempty"`
+	Deletes []*Deletion `protobuf:"bytes,1,rep,name=deletes,proto3" json:"deletes,omitempty"`
+	Read    *Read       `protobuf:"bytes,2,opt,name=read,proto3" json:"read,omitempty"`
+	// The cluster's id, and the time by its clock at which all this held.
+	Cluster       string                 `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Time          *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1124,6 +1127,20 @@ func (x *ListDeletesResponse) GetRead() *Read {
 	return nil
 }
 
+func (x *ListDeletesResponse) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *ListDeletesResponse) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
 // Deletion follows a delete until nothing is left of its rows.
 type Deletion struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1146,7 +1163,13 @@ type Deletion struct {
 	// its index, and otherwise the first. There are none while an undo or a backup may need them.
 	Originals []string `protobuf:"bytes,20,rep,name=originals,proto3" json:"originals,omitempty"`
 	// Set until it is final. It will not be before this time.
-	UndoUntil     *timestamppb.Timestamp `protobuf:"bytes,21,opt,name=undo_until,json=undoUntil,proto3" json:"undo_until,omitempty"`
+	UndoUntil *timestamppb.Timestamp `protobuf:"bytes,21,opt,name=undo_until,json=undoUntil,proto3" json:"undo_until,omitempty"`
+	// Who ordered it, if the history still has that.
+	By string `protobuf:"bytes,22,opt,name=by,proto3" json:"by,omitempty"`
+	// When it became final, once it has.
+	Final *timestamppb.Timestamp `protobuf:"bytes,23,opt,name=final,proto3" json:"final,omitempty"`
+	// Only for an administrator, once it is erased: the key under which `selects` has the HMAC-SHA256 of each tag's value.
+	TagKey        string `protobuf:"bytes,24,opt,name=tag_key,json=tagKey,proto3" json:"tag_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1249,6 +1272,27 @@ func (x *Deletion) GetUndoUntil() *timestamppb.Timestamp {
 		return x.UndoUntil
 	}
 	return nil
+}
+
+func (x *Deletion) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *Deletion) GetFinal() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Final
+	}
+	return nil
+}
+
+func (x *Deletion) GetTagKey() string {
+	if x != nil {
+		return x.TagKey
+	}
+	return ""
 }
 
 // Removal is what a delete has taken from one table.
@@ -3628,10 +3672,12 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\abackups\x18( \x03(\tR\abackups\"@\n" +
 	"\x12ListDeletesRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"k\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb5\x01\n" +
 	"\x13ListDeletesResponse\x12.\n" +
 	"\adeletes\x18\x01 \x03(\v2\x14.keelson.v1.DeletionR\adeletes\x12$\n" +
-	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read\"\xf3\x02\n" +
+	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read\x12\x18\n" +
+	"\acluster\x18\x03 \x01(\tR\acluster\x12.\n" +
+	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\xce\x03\n" +
 	"\bDeletion\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x18\n" +
@@ -3643,7 +3689,10 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\bfinished\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\bfinished\x12\x1c\n" +
 	"\toriginals\x18\x14 \x03(\tR\toriginals\x129\n" +
 	"\n" +
-	"undo_until\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampR\tundoUntil\"s\n" +
+	"undo_until\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampR\tundoUntil\x12\x0e\n" +
+	"\x02by\x18\x16 \x01(\tR\x02by\x120\n" +
+	"\x05final\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\x05final\x12\x17\n" +
+	"\atag_key\x18\x18 \x01(\tR\x06tagKey\"s\n" +
 	"\aRemoval\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12\x14\n" +
@@ -3943,111 +3992,113 @@ var file_keelson_v1_maintenance_proto_depIdxs = []int32{
 	2,  // 14: keelson.v1.DeleteResponse.rollups:type_name -> keelson.v1.Impact
 	15, // 15: keelson.v1.ListDeletesResponse.deletes:type_name -> keelson.v1.Deletion
 	51, // 16: keelson.v1.ListDeletesResponse.read:type_name -> keelson.v1.Read
-	16, // 17: keelson.v1.Deletion.tables:type_name -> keelson.v1.Removal
-	50, // 18: keelson.v1.Deletion.saved:type_name -> google.protobuf.Timestamp
-	50, // 19: keelson.v1.Deletion.finished:type_name -> google.protobuf.Timestamp
-	50, // 20: keelson.v1.Deletion.undo_until:type_name -> google.protobuf.Timestamp
-	50, // 21: keelson.v1.ReopenRequest.min_time:type_name -> google.protobuf.Timestamp
-	50, // 22: keelson.v1.ReopenRequest.max_time:type_name -> google.protobuf.Timestamp
-	2,  // 23: keelson.v1.ReopenResponse.impact:type_name -> keelson.v1.Impact
-	2,  // 24: keelson.v1.ReopenResponse.rollups:type_name -> keelson.v1.Impact
-	50, // 25: keelson.v1.VouchRequest.min_time:type_name -> google.protobuf.Timestamp
-	50, // 26: keelson.v1.VouchRequest.max_time:type_name -> google.protobuf.Timestamp
-	49, // 27: keelson.v1.DeclareWindowRequest.window:type_name -> google.protobuf.Duration
-	52, // 28: keelson.v1.DropLostFileRequest.file:type_name -> keelson.v1.File
-	2,  // 29: keelson.v1.DropTableResponse.impact:type_name -> keelson.v1.Impact
-	44, // 30: keelson.v1.UndoResponse.orders:type_name -> keelson.v1.Order
-	27, // 31: keelson.v1.UndoResponse.tables:type_name -> keelson.v1.UndoneTable
-	28, // 32: keelson.v1.UndoneTable.uncovered:type_name -> keelson.v1.FileTotal
-	49, // 33: keelson.v1.UndoneTable.keep:type_name -> google.protobuf.Duration
-	28, // 34: keelson.v1.UndoneTable.expiring:type_name -> keelson.v1.FileTotal
-	50, // 35: keelson.v1.Run.window_start:type_name -> google.protobuf.Timestamp
-	50, // 36: keelson.v1.Run.window_end:type_name -> google.protobuf.Timestamp
-	50, // 37: keelson.v1.Run.landed:type_name -> google.protobuf.Timestamp
-	53, // 38: keelson.v1.Run.striping:type_name -> keelson.v1.Striping
-	29, // 39: keelson.v1.ListRunsResponse.runs:type_name -> keelson.v1.Run
-	51, // 40: keelson.v1.ListRunsResponse.read:type_name -> keelson.v1.Read
-	49, // 41: keelson.v1.Policy.keep:type_name -> google.protobuf.Duration
-	49, // 42: keelson.v1.Policy.window:type_name -> google.protobuf.Duration
-	49, // 43: keelson.v1.Policy.delay:type_name -> google.protobuf.Duration
-	49, // 44: keelson.v1.Policy.late:type_name -> google.protobuf.Duration
-	5,  // 45: keelson.v1.Policy.details:type_name -> keelson.v1.Details
-	50, // 46: keelson.v1.Policy.from:type_name -> google.protobuf.Timestamp
-	50, // 47: keelson.v1.Policy.whole_until:type_name -> google.protobuf.Timestamp
-	49, // 48: keelson.v1.Policy.idle:type_name -> google.protobuf.Duration
-	32, // 49: keelson.v1.ListPoliciesResponse.policies:type_name -> keelson.v1.Policy
-	51, // 50: keelson.v1.ListPoliciesResponse.read:type_name -> keelson.v1.Read
-	33, // 51: keelson.v1.ListPoliciesResponse.stripes:type_name -> keelson.v1.Stripe
-	48, // 52: keelson.v1.ListPoliciesResponse.origins:type_name -> keelson.v1.ListPoliciesResponse.OriginsEntry
-	50, // 53: keelson.v1.Job.min_time:type_name -> google.protobuf.Timestamp
-	50, // 54: keelson.v1.Job.max_time:type_name -> google.protobuf.Timestamp
-	50, // 55: keelson.v1.Job.since:type_name -> google.protobuf.Timestamp
-	50, // 56: keelson.v1.Job.next_attempt:type_name -> google.protobuf.Timestamp
-	49, // 57: keelson.v1.Job.idle:type_name -> google.protobuf.Duration
-	38, // 58: keelson.v1.ListJobsResponse.jobs:type_name -> keelson.v1.Job
-	49, // 59: keelson.v1.ListJobsResponse.collection_late:type_name -> google.protobuf.Duration
-	49, // 60: keelson.v1.ListJobsResponse.clock_behind:type_name -> google.protobuf.Duration
-	51, // 61: keelson.v1.ListJobsResponse.read:type_name -> keelson.v1.Read
-	50, // 62: keelson.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
-	50, // 63: keelson.v1.Order.time:type_name -> google.protobuf.Timestamp
-	50, // 64: keelson.v1.Order.undo_until:type_name -> google.protobuf.Timestamp
-	44, // 65: keelson.v1.ListOrdersResponse.orders:type_name -> keelson.v1.Order
-	51, // 66: keelson.v1.ListOrdersResponse.read:type_name -> keelson.v1.Read
-	0,  // 67: keelson.v1.MaintenanceService.SetRetention:input_type -> keelson.v1.SetRetentionRequest
-	4,  // 68: keelson.v1.MaintenanceService.SetRollup:input_type -> keelson.v1.SetRollupRequest
-	9,  // 69: keelson.v1.MaintenanceService.SetStripe:input_type -> keelson.v1.SetStripeRequest
-	10, // 70: keelson.v1.MaintenanceService.TrustCompactors:input_type -> keelson.v1.TrustCompactorsRequest
-	11, // 71: keelson.v1.MaintenanceService.Delete:input_type -> keelson.v1.DeleteRequest
-	13, // 72: keelson.v1.MaintenanceService.ListDeletes:input_type -> keelson.v1.ListDeletesRequest
-	17, // 73: keelson.v1.MaintenanceService.Reopen:input_type -> keelson.v1.ReopenRequest
-	19, // 74: keelson.v1.MaintenanceService.Vouch:input_type -> keelson.v1.VouchRequest
-	20, // 75: keelson.v1.MaintenanceService.DeclareWindow:input_type -> keelson.v1.DeclareWindowRequest
-	22, // 76: keelson.v1.MaintenanceService.DropTable:input_type -> keelson.v1.DropTableRequest
-	25, // 77: keelson.v1.MaintenanceService.Undo:input_type -> keelson.v1.UndoRequest
-	24, // 78: keelson.v1.MaintenanceService.Erase:input_type -> keelson.v1.EraseRequest
-	21, // 79: keelson.v1.MaintenanceService.DropLostFile:input_type -> keelson.v1.DropLostFileRequest
-	7,  // 80: keelson.v1.MaintenanceService.GetReadable:input_type -> keelson.v1.GetReadableRequest
-	30, // 81: keelson.v1.MaintenanceService.ListRuns:input_type -> keelson.v1.ListRunsRequest
-	34, // 82: keelson.v1.MaintenanceService.ListPolicies:input_type -> keelson.v1.ListPoliciesRequest
-	36, // 83: keelson.v1.MaintenanceService.ClearPolicy:input_type -> keelson.v1.PolicyRequest
-	36, // 84: keelson.v1.MaintenanceService.PausePolicy:input_type -> keelson.v1.PolicyRequest
-	36, // 85: keelson.v1.MaintenanceService.ResumePolicy:input_type -> keelson.v1.PolicyRequest
-	39, // 86: keelson.v1.MaintenanceService.ListJobs:input_type -> keelson.v1.ListJobsRequest
-	41, // 87: keelson.v1.MaintenanceService.RetryJob:input_type -> keelson.v1.RetryJobRequest
-	42, // 88: keelson.v1.MaintenanceService.HoldSweep:input_type -> keelson.v1.SweepRequest
-	42, // 89: keelson.v1.MaintenanceService.ReleaseSweep:input_type -> keelson.v1.SweepRequest
-	43, // 90: keelson.v1.MaintenanceService.ConfirmClock:input_type -> keelson.v1.ConfirmClockRequest
-	45, // 91: keelson.v1.MaintenanceService.ListOrders:input_type -> keelson.v1.ListOrdersRequest
-	1,  // 92: keelson.v1.MaintenanceService.SetRetention:output_type -> keelson.v1.SetRetentionResponse
-	6,  // 93: keelson.v1.MaintenanceService.SetRollup:output_type -> keelson.v1.SetRollupResponse
-	37, // 94: keelson.v1.MaintenanceService.SetStripe:output_type -> keelson.v1.OrderResponse
-	37, // 95: keelson.v1.MaintenanceService.TrustCompactors:output_type -> keelson.v1.OrderResponse
-	12, // 96: keelson.v1.MaintenanceService.Delete:output_type -> keelson.v1.DeleteResponse
-	14, // 97: keelson.v1.MaintenanceService.ListDeletes:output_type -> keelson.v1.ListDeletesResponse
-	18, // 98: keelson.v1.MaintenanceService.Reopen:output_type -> keelson.v1.ReopenResponse
-	37, // 99: keelson.v1.MaintenanceService.Vouch:output_type -> keelson.v1.OrderResponse
-	37, // 100: keelson.v1.MaintenanceService.DeclareWindow:output_type -> keelson.v1.OrderResponse
-	23, // 101: keelson.v1.MaintenanceService.DropTable:output_type -> keelson.v1.DropTableResponse
-	26, // 102: keelson.v1.MaintenanceService.Undo:output_type -> keelson.v1.UndoResponse
-	37, // 103: keelson.v1.MaintenanceService.Erase:output_type -> keelson.v1.OrderResponse
-	37, // 104: keelson.v1.MaintenanceService.DropLostFile:output_type -> keelson.v1.OrderResponse
-	8,  // 105: keelson.v1.MaintenanceService.GetReadable:output_type -> keelson.v1.GetReadableResponse
-	31, // 106: keelson.v1.MaintenanceService.ListRuns:output_type -> keelson.v1.ListRunsResponse
-	35, // 107: keelson.v1.MaintenanceService.ListPolicies:output_type -> keelson.v1.ListPoliciesResponse
-	37, // 108: keelson.v1.MaintenanceService.ClearPolicy:output_type -> keelson.v1.OrderResponse
-	37, // 109: keelson.v1.MaintenanceService.PausePolicy:output_type -> keelson.v1.OrderResponse
-	37, // 110: keelson.v1.MaintenanceService.ResumePolicy:output_type -> keelson.v1.OrderResponse
-	40, // 111: keelson.v1.MaintenanceService.ListJobs:output_type -> keelson.v1.ListJobsResponse
-	37, // 112: keelson.v1.MaintenanceService.RetryJob:output_type -> keelson.v1.OrderResponse
-	37, // 113: keelson.v1.MaintenanceService.HoldSweep:output_type -> keelson.v1.OrderResponse
-	37, // 114: keelson.v1.MaintenanceService.ReleaseSweep:output_type -> keelson.v1.OrderResponse
-	37, // 115: keelson.v1.MaintenanceService.ConfirmClock:output_type -> keelson.v1.OrderResponse
-	46, // 116: keelson.v1.MaintenanceService.ListOrders:output_type -> keelson.v1.ListOrdersResponse
-	92, // [92:117] is the sub-list for method output_type
-	67, // [67:92] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	50, // 17: keelson.v1.ListDeletesResponse.time:type_name -> google.protobuf.Timestamp
+	16, // 18: keelson.v1.Deletion.tables:type_name -> keelson.v1.Removal
+	50, // 19: keelson.v1.Deletion.saved:type_name -> google.protobuf.Timestamp
+	50, // 20: keelson.v1.Deletion.finished:type_name -> google.protobuf.Timestamp
+	50, // 21: keelson.v1.Deletion.undo_until:type_name -> google.protobuf.Timestamp
+	50, // 22: keelson.v1.Deletion.final:type_name -> google.protobuf.Timestamp
+	50, // 23: keelson.v1.ReopenRequest.min_time:type_name -> google.protobuf.Timestamp
+	50, // 24: keelson.v1.ReopenRequest.max_time:type_name -> google.protobuf.Timestamp
+	2,  // 25: keelson.v1.ReopenResponse.impact:type_name -> keelson.v1.Impact
+	2,  // 26: keelson.v1.ReopenResponse.rollups:type_name -> keelson.v1.Impact
+	50, // 27: keelson.v1.VouchRequest.min_time:type_name -> google.protobuf.Timestamp
+	50, // 28: keelson.v1.VouchRequest.max_time:type_name -> google.protobuf.Timestamp
+	49, // 29: keelson.v1.DeclareWindowRequest.window:type_name -> google.protobuf.Duration
+	52, // 30: keelson.v1.DropLostFileRequest.file:type_name -> keelson.v1.File
+	2,  // 31: keelson.v1.DropTableResponse.impact:type_name -> keelson.v1.Impact
+	44, // 32: keelson.v1.UndoResponse.orders:type_name -> keelson.v1.Order
+	27, // 33: keelson.v1.UndoResponse.tables:type_name -> keelson.v1.UndoneTable
+	28, // 34: keelson.v1.UndoneTable.uncovered:type_name -> keelson.v1.FileTotal
+	49, // 35: keelson.v1.UndoneTable.keep:type_name -> google.protobuf.Duration
+	28, // 36: keelson.v1.UndoneTable.expiring:type_name -> keelson.v1.FileTotal
+	50, // 37: keelson.v1.Run.window_start:type_name -> google.protobuf.Timestamp
+	50, // 38: keelson.v1.Run.window_end:type_name -> google.protobuf.Timestamp
+	50, // 39: keelson.v1.Run.landed:type_name -> google.protobuf.Timestamp
+	53, // 40: keelson.v1.Run.striping:type_name -> keelson.v1.Striping
+	29, // 41: keelson.v1.ListRunsResponse.runs:type_name -> keelson.v1.Run
+	51, // 42: keelson.v1.ListRunsResponse.read:type_name -> keelson.v1.Read
+	49, // 43: keelson.v1.Policy.keep:type_name -> google.protobuf.Duration
+	49, // 44: keelson.v1.Policy.window:type_name -> google.protobuf.Duration
+	49, // 45: keelson.v1.Policy.delay:type_name -> google.protobuf.Duration
+	49, // 46: keelson.v1.Policy.late:type_name -> google.protobuf.Duration
+	5,  // 47: keelson.v1.Policy.details:type_name -> keelson.v1.Details
+	50, // 48: keelson.v1.Policy.from:type_name -> google.protobuf.Timestamp
+	50, // 49: keelson.v1.Policy.whole_until:type_name -> google.protobuf.Timestamp
+	49, // 50: keelson.v1.Policy.idle:type_name -> google.protobuf.Duration
+	32, // 51: keelson.v1.ListPoliciesResponse.policies:type_name -> keelson.v1.Policy
+	51, // 52: keelson.v1.ListPoliciesResponse.read:type_name -> keelson.v1.Read
+	33, // 53: keelson.v1.ListPoliciesResponse.stripes:type_name -> keelson.v1.Stripe
+	48, // 54: keelson.v1.ListPoliciesResponse.origins:type_name -> keelson.v1.ListPoliciesResponse.OriginsEntry
+	50, // 55: keelson.v1.Job.min_time:type_name -> google.protobuf.Timestamp
+	50, // 56: keelson.v1.Job.max_time:type_name -> google.protobuf.Timestamp
+	50, // 57: keelson.v1.Job.since:type_name -> google.protobuf.Timestamp
+	50, // 58: keelson.v1.Job.next_attempt:type_name -> google.protobuf.Timestamp
+	49, // 59: keelson.v1.Job.idle:type_name -> google.protobuf.Duration
+	38, // 60: keelson.v1.ListJobsResponse.jobs:type_name -> keelson.v1.Job
+	49, // 61: keelson.v1.ListJobsResponse.collection_late:type_name -> google.protobuf.Duration
+	49, // 62: keelson.v1.ListJobsResponse.clock_behind:type_name -> google.protobuf.Duration
+	51, // 63: keelson.v1.ListJobsResponse.read:type_name -> keelson.v1.Read
+	50, // 64: keelson.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
+	50, // 65: keelson.v1.Order.time:type_name -> google.protobuf.Timestamp
+	50, // 66: keelson.v1.Order.undo_until:type_name -> google.protobuf.Timestamp
+	44, // 67: keelson.v1.ListOrdersResponse.orders:type_name -> keelson.v1.Order
+	51, // 68: keelson.v1.ListOrdersResponse.read:type_name -> keelson.v1.Read
+	0,  // 69: keelson.v1.MaintenanceService.SetRetention:input_type -> keelson.v1.SetRetentionRequest
+	4,  // 70: keelson.v1.MaintenanceService.SetRollup:input_type -> keelson.v1.SetRollupRequest
+	9,  // 71: keelson.v1.MaintenanceService.SetStripe:input_type -> keelson.v1.SetStripeRequest
+	10, // 72: keelson.v1.MaintenanceService.TrustCompactors:input_type -> keelson.v1.TrustCompactorsRequest
+	11, // 73: keelson.v1.MaintenanceService.Delete:input_type -> keelson.v1.DeleteRequest
+	13, // 74: keelson.v1.MaintenanceService.ListDeletes:input_type -> keelson.v1.ListDeletesRequest
+	17, // 75: keelson.v1.MaintenanceService.Reopen:input_type -> keelson.v1.ReopenRequest
+	19, // 76: keelson.v1.MaintenanceService.Vouch:input_type -> keelson.v1.VouchRequest
+	20, // 77: keelson.v1.MaintenanceService.DeclareWindow:input_type -> keelson.v1.DeclareWindowRequest
+	22, // 78: keelson.v1.MaintenanceService.DropTable:input_type -> keelson.v1.DropTableRequest
+	25, // 79: keelson.v1.MaintenanceService.Undo:input_type -> keelson.v1.UndoRequest
+	24, // 80: keelson.v1.MaintenanceService.Erase:input_type -> keelson.v1.EraseRequest
+	21, // 81: keelson.v1.MaintenanceService.DropLostFile:input_type -> keelson.v1.DropLostFileRequest
+	7,  // 82: keelson.v1.MaintenanceService.GetReadable:input_type -> keelson.v1.GetReadableRequest
+	30, // 83: keelson.v1.MaintenanceService.ListRuns:input_type -> keelson.v1.ListRunsRequest
+	34, // 84: keelson.v1.MaintenanceService.ListPolicies:input_type -> keelson.v1.ListPoliciesRequest
+	36, // 85: keelson.v1.MaintenanceService.ClearPolicy:input_type -> keelson.v1.PolicyRequest
+	36, // 86: keelson.v1.MaintenanceService.PausePolicy:input_type -> keelson.v1.PolicyRequest
+	36, // 87: keelson.v1.MaintenanceService.ResumePolicy:input_type -> keelson.v1.PolicyRequest
+	39, // 88: keelson.v1.MaintenanceService.ListJobs:input_type -> keelson.v1.ListJobsRequest
+	41, // 89: keelson.v1.MaintenanceService.RetryJob:input_type -> keelson.v1.RetryJobRequest
+	42, // 90: keelson.v1.MaintenanceService.HoldSweep:input_type -> keelson.v1.SweepRequest
+	42, // 91: keelson.v1.MaintenanceService.ReleaseSweep:input_type -> keelson.v1.SweepRequest
+	43, // 92: keelson.v1.MaintenanceService.ConfirmClock:input_type -> keelson.v1.ConfirmClockRequest
+	45, // 93: keelson.v1.MaintenanceService.ListOrders:input_type -> keelson.v1.ListOrdersRequest
+	1,  // 94: keelson.v1.MaintenanceService.SetRetention:output_type -> keelson.v1.SetRetentionResponse
+	6,  // 95: keelson.v1.MaintenanceService.SetRollup:output_type -> keelson.v1.SetRollupResponse
+	37, // 96: keelson.v1.MaintenanceService.SetStripe:output_type -> keelson.v1.OrderResponse
+	37, // 97: keelson.v1.MaintenanceService.TrustCompactors:output_type -> keelson.v1.OrderResponse
+	12, // 98: keelson.v1.MaintenanceService.Delete:output_type -> keelson.v1.DeleteResponse
+	14, // 99: keelson.v1.MaintenanceService.ListDeletes:output_type -> keelson.v1.ListDeletesResponse
+	18, // 100: keelson.v1.MaintenanceService.Reopen:output_type -> keelson.v1.ReopenResponse
+	37, // 101: keelson.v1.MaintenanceService.Vouch:output_type -> keelson.v1.OrderResponse
+	37, // 102: keelson.v1.MaintenanceService.DeclareWindow:output_type -> keelson.v1.OrderResponse
+	23, // 103: keelson.v1.MaintenanceService.DropTable:output_type -> keelson.v1.DropTableResponse
+	26, // 104: keelson.v1.MaintenanceService.Undo:output_type -> keelson.v1.UndoResponse
+	37, // 105: keelson.v1.MaintenanceService.Erase:output_type -> keelson.v1.OrderResponse
+	37, // 106: keelson.v1.MaintenanceService.DropLostFile:output_type -> keelson.v1.OrderResponse
+	8,  // 107: keelson.v1.MaintenanceService.GetReadable:output_type -> keelson.v1.GetReadableResponse
+	31, // 108: keelson.v1.MaintenanceService.ListRuns:output_type -> keelson.v1.ListRunsResponse
+	35, // 109: keelson.v1.MaintenanceService.ListPolicies:output_type -> keelson.v1.ListPoliciesResponse
+	37, // 110: keelson.v1.MaintenanceService.ClearPolicy:output_type -> keelson.v1.OrderResponse
+	37, // 111: keelson.v1.MaintenanceService.PausePolicy:output_type -> keelson.v1.OrderResponse
+	37, // 112: keelson.v1.MaintenanceService.ResumePolicy:output_type -> keelson.v1.OrderResponse
+	40, // 113: keelson.v1.MaintenanceService.ListJobs:output_type -> keelson.v1.ListJobsResponse
+	37, // 114: keelson.v1.MaintenanceService.RetryJob:output_type -> keelson.v1.OrderResponse
+	37, // 115: keelson.v1.MaintenanceService.HoldSweep:output_type -> keelson.v1.OrderResponse
+	37, // 116: keelson.v1.MaintenanceService.ReleaseSweep:output_type -> keelson.v1.OrderResponse
+	37, // 117: keelson.v1.MaintenanceService.ConfirmClock:output_type -> keelson.v1.OrderResponse
+	46, // 118: keelson.v1.MaintenanceService.ListOrders:output_type -> keelson.v1.ListOrdersResponse
+	94, // [94:119] is the sub-list for method output_type
+	69, // [69:94] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_maintenance_proto_init() }

@@ -1,9 +1,12 @@
 package e2e_test
 
 import (
+	"context"
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -11,6 +14,7 @@ import (
 	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -58,4 +62,40 @@ func TestABackupHoldsUpErasuresOnlyInItsOwnTables(t *testing.T) {
 	c.awaitDelete(free, "is erased")
 	// Only the rollup, which has gone since, had rows in the backup.
 	c.awaitDelete(held, "is removed", backup)
+}
+
+func TestAnErasedNameIsOnlyAHashWhichStillFindsItsRows(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1, Readers: 1, Flags: quickErasure})
+	points := readings(hoursAgo(2), 10)
+	c.write("wind", points)
+	backup, hold := c.backUp()
+	objects := map[string][]byte{}
+	for object, err := range bucket.Objects(c.ctx(), c.objects(), "data/") {
+		c.check(err)
+		objects[object.Key], _, err = c.objects().Get(c.ctx(), object.Key)
+		c.check(err)
+	}
+	index := c.deleteTurbine("north", hoursAgo(3), hoursAgo(1))
+	c.awaitDelete(index, "is removed", `"north"`)
+	c.keelson("backups", "release", hold, "--yes")
+	c.awaitDelete(index, "is erased", "(hash ")
+
+	reader := c.Nodes(model.Reader)[0].URL()
+	c.eventually("the reader has the hash", func(context.Context) error { return c.try("history", "--url", reader).is(0, "(hash ") })
+	report := c.keelson("job", "deletes", index, "--url", reader)
+	key := regexp.MustCompile(`-hmac (\w+)`).FindStringSubmatch(report)[1]
+	c.try("job", "deletes", index).expect(t, 0, model.HashTag(key, "north"), "Cluster:", "Ordered by:", "Final:", "Removed:")
+	if said := report + c.keelson("history", "--url", reader); strings.Contains(said, "north") {
+		t.Errorf("the name lingers in:\n%s", said)
+	}
+
+	// The operator has kept a copy of the old objects.
+	c.keelson("job", "hold-sweep")
+	for key, body := range objects {
+		c.upload(key, body)
+	}
+	c.keelson("backups", "copy", backup, "wind", "--into", "copy")
+	c.check(holdsExactly(c.ctx(), c.client(), "copy", time.Second, except("north", points)))
 }

@@ -17,6 +17,8 @@ It lived in ten packages, had [five mechanisms for its deadline](undo-promises.m
 | What does a longer retention do to veiled rows? | It shows them again. | To make the shortening final there would punish the most natural repair. |
 | How is a drop taken back? | Its record holds what was known before, and later entries that build on it are noted as they come. | A rollup that stays linked as a ghost must be hidden from every query and every rule. A shadow state for each order doubles the work of each entry. |
 | How does the window end? | By the sum of the ticks' elapsed time, once the archive has the order. | Destructive time can be confirmed ahead by an operator. |
+| How is an erased name forgotten? | The leader has the state replace it by an HMAC, and every reader of a delete can match by that. A restore still prefers the values from the archive or the receipt, since level 6 and other programs know no hashes. | To drop the values would let a copy from an old backup bring the rows back. To fetch them from the receipts costs an adoption one request for each delete. The key is in the state, since adoptions need it, so the hash hides a name only from those who cannot guess it. |
+| What does an undo do that would itself destroy rows? | That of a new rollup is refused, and names the drop. That of a longer retention only veils. | A warning was tried first, and left a mistyped index able to destroy a year of windows. To turn the undo into a hidden drop would need the undo of an undo. |
 
 ## Wrong guesses
 
@@ -33,5 +35,5 @@ It lived in ten packages, had [five mechanisms for its deadline](undo-promises.m
 ## What is left
 
 - **The aim of 100,000 hidden deletes at a fifth more cost is missed.** At 20,000, on ten tables and a crowded machine, a query went from 2 ms to between 6 and 14, and a writer from 100 MB to 440 MB with no limit on its memory. Writes kept their speed. Every listing gives each file all the deletes that may touch it, and a table's record is encoded whole whenever it changes. Both want the deletes indexed by tag, and stored in chunks.
-- **The log and the checkpoints keep a delete's tag values.** A restore that goes back, a copy and an adoption all repeat a delete by them, so a keyed hash would have to do for each of those.
+- **A delete's receipt in the bucket keeps its tag values,** and so does the report of a restore that repeats it. Both are written once and mirrored once, so to replace them needs a job of its own.
 - **A backup's list of tables can miss one** that was made, and emptied by a client's own removals, in the seconds between the backup's state and its hold.

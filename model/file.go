@@ -4,6 +4,9 @@ package model
 
 import (
 	"cmp"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
 	"math"
 	"slices"
 
@@ -98,6 +101,19 @@ type Delete struct {
 	Striping Striping
 	// Revocable is set if, as of the listing, the delete can still be undone. No change may remove a file that it is pending on.
 	Revocable bool
+	// TagKey is set if the delete has been erased, and is now repeated on older rows. Tags then holds only what HashTag
+	// makes of each value under this key, so use Hides to match a row.
+	TagKey string
+}
+
+// HashTag returns the HMAC-SHA256 of a tag's value, in hex. If the key or the value is empty, it returns the value.
+func HashTag(key, value string) string {
+	if key == "" || value == "" {
+		return value
+	}
+	mac := hmac.New(sha256.New, []byte(key))
+	mac.Write([]byte(value))
+	return hex.EncodeToString(mac.Sum(nil))
 }
 
 // Hides reports whether the delete takes a row of a file in its shard. The row is given as to File.Hides.

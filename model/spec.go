@@ -38,7 +38,7 @@ func (r Row) TakenByAny(deletes []Delete, shard string) bool {
 
 func (r Row) isPickedBy(d *Delete) bool {
 	for key, value := range d.Tags {
-		if key != SpecTag && r.Tag(key) != value {
+		if key != SpecTag && HashTag(d.TagKey, r.Tag(key)) != value {
 			return false
 		}
 	}

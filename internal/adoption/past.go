@@ -64,7 +64,7 @@ func (p past) takenFrom(table string) []taking {
 	for _, erasure := range p.deletes {
 		span, finding := erasures.TakenFrom(erasure, erasures.Raw(table))
 		if finding == erasures.Unsure || finding != erasures.Untouched && erasure.Record.GetShard() == "" {
-			d := model.Delete{Index: erasure.Delete.Index, Span: span, Tags: tables.Preview(erasure.Delete).Tags}
+			d := model.Delete{Index: erasure.Delete.Index, Span: span, Tags: tables.Preview(erasure.Delete).Tags, TagKey: erasures.TagKey(erasure.Delete)}
 			taken = append(taken, taking{d, erasure.Table == table, tookNothing(erasure)})
 		}
 	}

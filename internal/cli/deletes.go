@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/machine"
 )
@@ -16,7 +18,7 @@ const deletePollInterval = 200 * time.Millisecond
 const ownCopies = "Erasure covers every standby. A copy from `keelson mirror --once`, a removed standby and a bucket that a promotion has left are yours to erase."
 
 type jobDeletes struct {
-	Index uint64 `arg:"" optional:"" help:"Only the delete that was saved at this index."`
+	Index uint64 `arg:"" optional:"" help:"Print a report of only the delete that was saved at this index."`
 	Erase bool   `help:"Make the order at that index final now, so that it cannot be undone, and its rows are removed. It may be any order that keelson history offers to undo."`
 	Yes   bool   `short:"y" help:"Do not ask."`
 	anyTable
@@ -34,6 +36,7 @@ func (c *jobDeletes) Run(ctx context.Context, s *session) error {
 	return s.show(listed, func() {
 		if c.Index != 0 {
 			printDeletion(s.Out, listed.Deletes[0])
+			printRecord(s.Out, listed)
 			return
 		}
 		rows := newTable(s.Out, "INDEX", "TABLE", "STATE", "ROWS REMOVED", "SELECTS", "WAITS FOR")
@@ -105,5 +108,32 @@ func printDeletion(out io.Writer, d *api.Deletion) {
 	}
 	for _, key := range d.Originals {
 		fmt.Fprintf(out, "Kept original: %s\n", printable(key))
+	}
+}
+
+// printRecord completes the account of one delete, so that it can be kept as a record.
+func printRecord(out io.Writer, listed *api.ListDeletesResponse) {
+	d := listed.Deletes[0]
+	line := func(what, value string) {
+		if value != "" {
+			fmt.Fprintf(out, "%-12s%s\n", what+":", value)
+		}
+	}
+	when := func(t *timestamppb.Timestamp) string {
+		if t == nil {
+			return ""
+		}
+		return formatCell(t.AsTime().Truncate(time.Second))
+	}
+	fmt.Fprintln(out)
+	line("Cluster", listed.Cluster)
+	line("Table", printable(d.Table))
+	line("Ordered by", printable(d.By))
+	line("Saved", when(d.Saved))
+	line("Final", when(d.Final))
+	line("Removed", when(d.Finished))
+	line("Reported", when(listed.Time))
+	if d.TagKey != "" {
+		fmt.Fprintf(out, "To check that a hash is that of a value, run: printf %%s VALUE | openssl dgst -sha256 -hmac %s\n", d.TagKey)
 	}
 }

@@ -132,6 +132,9 @@ func describeLaterDelete(d recovery.Delete) string {
 	for _, name := range slices.Sorted(maps.Keys(d.Tags)) {
 		terms = append(terms, name+"="+d.Tags[name])
 	}
+	if d.TagKey != "" {
+		terms = append(terms, "by the hashes of those values")
+	}
 	if d.Record != nil && d.Record.Raw != d.Table {
 		terms = append(terms, "and so from "+d.Record.Raw+" and all of its rollups")
 	}

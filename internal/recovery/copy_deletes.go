@@ -78,7 +78,7 @@ func (s CopySource) LaterDeletes(now *state.View) (deletes []model.Delete, _ err
 		case finding != erasures.Exact || erasure.Record.MaybeDrop:
 			return nil, s.refuse(erasure, finding)
 		default:
-			deletes = append(deletes, model.Delete{Index: d.Index, Shard: erasure.Record.Shard, Span: span, Tags: tables.Preview(d).Tags})
+			deletes = append(deletes, model.Delete{Index: d.Index, Shard: erasure.Record.Shard, Span: span, Tags: tables.Preview(d).Tags, TagKey: erasures.TagKey(d)})
 		}
 	}
 	switch {

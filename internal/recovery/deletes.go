@@ -25,6 +25,8 @@ type Delete struct {
 	To    time.Time         `json:"to"`
 	Shard *string           `json:"shard,omitempty"`
 	Tags  map[string]string `json:"tags,omitempty"`
+	// TagKey is set if Tags has only the hashes of its values, as in model.Delete.
+	TagKey string `json:"tagKey,omitempty"`
 	// NotApplied says which of its rows are back and why, if any are.
 	NotApplied string `json:"notApplied,omitempty"`
 
@@ -94,7 +96,7 @@ func deleteIn(order *logpb.Order) (Delete, bool) {
 		Drop: order.GetDrop() != nil, Cut: rows.Cut, Opaque: rows.Opaque,
 	}
 	for _, tag := range rows.Tags {
-		d.Tags[tag.Name] = tag.Value
+		d.Tags[tag.Name], d.TagKey = tag.Value, tag.Key
 	}
 	if order.Record != nil {
 		d.Record = &Record{order.Record}
@@ -116,7 +118,7 @@ func (d *Delete) id() model.ID {
 func (d *Delete) rows(span model.Span, shard *string) *logpb.RowDelete {
 	rows := &logpb.RowDelete{Id: d.id().Bytes(), MinTime: span.Min, MaxTime: span.Max, Shard: shard}
 	for _, name := range slices.Sorted(maps.Keys(d.Tags)) {
-		rows.Tags = append(rows.Tags, &logpb.RowDelete_Tag{Name: name, Value: d.Tags[name]})
+		rows.Tags = append(rows.Tags, &logpb.RowDelete_Tag{Name: name, Value: d.Tags[name], Key: d.TagKey})
 	}
 	return rows
 }
@@ -166,7 +168,8 @@ func (p *past) deletes() []Delete {
 				d.Drop, d.Cut, d.Opaque = ordered.Drop, ordered.Cut, ordered.Opaque
 			}
 			if known && ordered.Index == d.Index { // It is no repeat, and the report of an earlier release has no checksum.
-				d.Table, d.From, d.To, d.Shard, d.Tags = ordered.Table, ordered.From, ordered.To, ordered.Shard, ordered.Tags
+				d.Table, d.From, d.To, d.Shard = ordered.Table, ordered.From, ordered.To, ordered.Shard
+				d.Tags, d.TagKey = ordered.Tags, ordered.TagKey
 			}
 			found[d.ID] = d
 		}

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state/cow"
+	"github.com/tidewell-grid/keelson/internal/state/erasures"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
@@ -19,10 +21,12 @@ import (
 func (r *Restore) readLaterOrders(ctx context.Context) error {
 	p, after := &r.past, r.Source.Index
 	p.orders = ordersAfter(p.latest, after)
-	if r.Archived && r.Source.Epoch == r.Ended.Epoch && archive.RemembersAfter(p.latest, after) {
+	if r.Archived && r.Source.Epoch == r.Ended.Epoch && archive.RemembersAfter(p.latest, after) && !slices.ContainsFunc(p.orders, isHashed) {
 		return nil
 	}
 	r.cfg.say("Reading the orders that came after index %d.", after)
+	hashed := cow.Without(p.orders, func(order *logpb.Order) bool { return !isHashed(order) })
+	p.orders = cow.Without(p.orders, isHashed)
 	holes := map[uint64][]Gap{}
 	for epoch := r.Source.Epoch; epoch <= r.Ended.Epoch; epoch++ {
 		orders, gaps, err := readArchivedOrders(ctx, r.watcher.traces.chain(r.cfg, epoch))
@@ -35,13 +39,17 @@ func (r *Restore) readLaterOrders(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	p.orders = slices.Concat(p.orders, receipts)
+	p.orders = slices.Concat(p.orders, receipts, hashed)
 	p.orders = slices.DeleteFunc(slices.Concat(p.orders, p.unrecordedDeletes()), func(order *logpb.Order) bool { return order.Index <= after })
 	slices.SortStableFunc(p.orders, func(a, b *logpb.Order) int { return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.At, b.At)) })
 	p.orders = slices.CompactFunc(p.orders, func(a, b *logpb.Order) bool { return a.Index == b.Index && a.At == b.At })
 	r.findDeleteGaps(holes)
 	return nil
 }
+
+// isHashed reports whether a state has only the hashes of a delete's tags. Those will do, but the archive or the receipt has
+// the values, which every level and every reader of a listing understands.
+func isHashed(order *logpb.Order) bool { return erasures.TagKey(order.GetDelete()) != "" }
 
 // readArchivedOrders goes on past a hole, since the deletes behind one were confirmed too. It returns the holes as well.
 func readArchivedOrders(ctx context.Context, chain archive.Chain) (orders []*logpb.Order, holes []Gap, _ error) {

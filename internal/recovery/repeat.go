@@ -1,8 +1,10 @@
 package recovery
 
 import (
+	"errors"
 	"fmt"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -31,6 +33,8 @@ func (s repeater) repeat(d *Delete) error {
 	switch {
 	case d.Drop:
 		return s.drop(d)
+	case d.TagKey != "" && s.Level() < level.Seven:
+		return errors.New("its receipt is lost, and this state is from before the upgrade, so it cannot go by the hashes of its tags")
 	case d.Record == nil:
 		return s.repeatUnrecorded(d)
 	}

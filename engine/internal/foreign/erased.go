@@ -14,21 +14,37 @@ func (f *File) MayHoldErased(source Source, group int, deletes []model.Delete) (
 		return false, err
 	}
 	for series := range len(d.starts) - 1 {
-		if slices.ContainsFunc(deletes, func(erased model.Delete) bool { return d.mayHaveCarried(series, erased.Tags) }) {
+		hashes := tagHashes{}
+		if slices.ContainsFunc(deletes, func(erased model.Delete) bool { return d.mayHaveCarried(series, erased, hashes) }) {
 			return true, nil
 		}
 	}
 	return false, nil
 }
 
-// mayHaveCarried reports whether some mapping could give a row of a series all of the wanted tags.
-func (d *Decoder) mayHaveCarried(series int, wanted map[string]string) bool {
-	for name, want := range wanted {
+// tagHashes remembers what model.HashTag makes of a key and a value, since thousands of deletes share one key.
+type tagHashes map[[2]string]string
+
+func (h tagHashes) of(key, value string) string {
+	if key == "" {
+		return value
+	}
+	hash, known := h[[2]string{key, value}]
+	if !known {
+		hash = model.HashTag(key, value)
+		h[[2]string{key, value}] = hash
+	}
+	return hash
+}
+
+// mayHaveCarried reports whether some mapping could give a row of a series all of a delete's tags.
+func (d *Decoder) mayHaveCarried(series int, erased model.Delete, hashes tagHashes) bool {
+	for name, want := range erased.Tags {
 		value, isTag := d.numbering.valueOf(series, name)
 		switch {
-		case want == value:
+		case want == hashes.of(erased.TagKey, value):
 		case want == "": // It may have been no tag.
-		case isTag && value == "" && want == "NULL": // See nullSpellings.
+		case isTag && value == "" && want == hashes.of(erased.TagKey, "NULL"): // See nullSpellings.
 		case !isTag && d.file.hasColumnOrFolder(name):
 		default:
 			return false

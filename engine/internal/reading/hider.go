@@ -17,9 +17,12 @@ type Hider struct {
 	// everywhere holds the spans that are hidden in all series, apart and in order.
 	everywhere []model.Span
 	// byTag holds each delete that names a value under one such tag and value, and others the rest.
-	byTag  map[string]map[string][]*model.Delete
+	byTag  map[namedTag]map[string][]*model.Delete
 	others []*model.Delete
 }
+
+// namedTag is a tag, and the key under which some deletes have the hashes of its values, if they do.
+type namedTag struct{ name, key string }
 
 // For returns the hider of a file. That is h itself if the file shares its lists, as most in a listing do.
 func (h *Hider) For(file *model.File) *Hider {
@@ -37,7 +40,7 @@ func SameList(a, b []model.Delete) bool { return len(a) == len(b) && (len(a) == 
 
 // NewHider keeps the lists.
 func NewHider(deletes []model.Delete, expired []model.Span) *Hider {
-	h := &Hider{deletes: deletes, expired: expired, byTag: map[string]map[string][]*model.Delete{}}
+	h := &Hider{deletes: deletes, expired: expired, byTag: map[namedTag]map[string][]*model.Delete{}}
 	spans := slices.Clone(expired)
 	for i := range deletes {
 		switch d := &deletes[i]; {
@@ -60,17 +63,18 @@ func NewHider(deletes []model.Delete, expired []model.Span) *Hider {
 
 // index files a delete under whichever of its values has the fewest so far.
 func (h *Hider) index(d *model.Delete) (indexed bool) {
-	var name, value string
-	for n, v := range d.Tags {
-		if v != "" && (!indexed || len(h.byTag[n][v]) < len(h.byTag[name][value])) {
-			name, value, indexed = n, v, true
+	var tag namedTag
+	var value string
+	for name, v := range d.Tags {
+		if t := (namedTag{name, d.TagKey}); v != "" && (!indexed || len(h.byTag[t][v]) < len(h.byTag[tag][value])) {
+			tag, value, indexed = t, v, true
 		}
 	}
 	if indexed {
-		if h.byTag[name] == nil {
-			h.byTag[name] = map[string][]*model.Delete{}
+		if h.byTag[tag] == nil {
+			h.byTag[tag] = map[string][]*model.Delete{}
 		}
-		h.byTag[name][value] = append(h.byTag[name][value], d)
+		h.byTag[tag][value] = append(h.byTag[tag][value], d)
 	}
 	return indexed
 }
@@ -78,8 +82,8 @@ func (h *Hider) index(d *model.Delete) (indexed bool) {
 // Touches reports whether something hides a series at some time within a span.
 func (h *Hider) Touches(series points.Series, within model.Span) bool {
 	touches := func(d *model.Delete) bool { return applies(d, within, series.Tag) }
-	for name, byValue := range h.byTag {
-		if slices.ContainsFunc(byValue[series.Tag(name)], touches) {
+	for named, byValue := range h.byTag {
+		if slices.ContainsFunc(byValue[model.HashTag(named.key, series.Tag(named.name))], touches) {
 			return true
 		}
 	}
@@ -121,11 +125,11 @@ func (h *Hider) in(v *points.Vectors, span model.Span) *groupHider {
 			g.others = append(g.others, d)
 		}
 	}
-	for name, byValue := range h.byTag {
-		tag, _ := v.Tag(name)
+	for named, byValue := range h.byTag {
+		tag, _ := v.Tag(named.name)
 		t := tagDeletes{tag.Of, make([]bool, len(tag.Values)), map[int32][]*model.Delete{}}
 		for i, value := range tag.Values {
-			if deletes := byValue[value]; deletes != nil {
+			if deletes := byValue[model.HashTag(named.key, value)]; deletes != nil {
 				t.named[i], t.deletes[int32(i)] = true, deletes
 			}
 		}

@@ -333,7 +333,7 @@ func (c *Config) StripesHiddenBy(d model.Delete) StripeSet {
 		return 0
 	}
 	stripes := StripesOf(d.Striping, c.Striping.Tag)
-	if value, named := d.Tags[c.Striping.Tag]; named {
+	if value, named := d.Tags[c.Striping.Tag]; named && d.TagKey == "" {
 		stripes &= StripeSet(model.StripeOf(value))
 	}
 	return stripes

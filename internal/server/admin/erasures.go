@@ -57,9 +57,21 @@ func (s Maintenance) ListDeletes(ctx context.Context, req *connect.Request[api.L
 	if req.Msg.Index != 0 && len(res.Deletes[0].Originals) > 0 {
 		s.nameRemnants(ctx, view, listed[0], res.Deletes[0])
 	}
+	res.Cluster, res.Time = view.Roster().Cluster, api.TimeOf(view.Clock().Wall)
+	nameOrderers(view, res.Deletes)
 	health.AwaitStandbys(res.Deletes, listed, s.monitor.Standbys(view))
 	slices.SortFunc(res.Deletes, func(a, b *api.Deletion) int { return cmp.Compare(a.Index, b.Index) })
 	return connect.NewResponse(res), nil
+}
+
+func nameOrderers(view *state.View, deletes []*api.Deletion) {
+	by := map[uint64]string{}
+	for order := range view.Jobs().Orders() {
+		by[order.Index] = order.By
+	}
+	for _, d := range deletes {
+		d.By = by[d.Index]
+	}
 }
 
 func findErasure(work *tables.View, index uint64) *logpb.Erasure {

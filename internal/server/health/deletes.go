@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/erasures"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -20,11 +21,13 @@ import (
 )
 
 // DeletionsOf describes how far some deletes have come, and what they wait for. Each names up to so many kept originals.
-func DeletionsOf(view *state.View, erasures []*logpb.Erasure, originals int, values TagValues) (all []*api.Deletion) {
-	kept := view.Jobs().KeptFor(erasures, originals)
-	for _, erasure := range erasures {
+func DeletionsOf(view *state.View, listed []*logpb.Erasure, originals int, values TagValues) (all []*api.Deletion) {
+	kept := view.Jobs().KeptFor(listed, originals)
+	for _, erasure := range listed {
 		d := deletionOf(view, erasure)
-		d.Selects = describeDelete(erasure.Delete, values)
+		if d.Selects = describeDelete(erasure.Delete, values); values {
+			d.TagKey = erasures.TagKey(erasure.Delete)
+		}
 		if holders, some := kept[erasure]; some && d.Finished != nil {
 			backups := view.Jobs().HoldsBefore(erasure.Finished, jobs.Clock(view.Clock())) // Any table of those may have adopted the same.
 			if d.WaitsFor == "" && len(backups) > 0 {
@@ -102,6 +105,9 @@ func AwaitsDeletionOf(original string) string {
 func deletionOf(view *state.View, erasure *logpb.Erasure) *api.Deletion {
 	work, d := view.Jobs(), erasure.Delete
 	out := &api.Deletion{Index: d.Index, Table: erasure.Table, Saved: api.TimeOf(d.At)}
+	if !tables.IsRevocable(d) {
+		out.Final = api.TimeOf(cmp.Or(d.FinalAt, d.At))
+	}
 	kept := KeptBy(work, erasure.Parts)
 	for _, part := range erasure.Parts {
 		removal := &api.Removal{Table: part.Table, Rows: part.Rows, Files: part.Files, Bytes: part.Bytes, Kept: slices.Contains(kept, part.Table)}

@@ -130,7 +130,11 @@ func describeDelete(d *logpb.RowDelete, values TagValues) string {
 		if tag.Name == model.SpecTag {
 			name = "spec"
 		}
-		if values {
+		switch {
+		case !bool(values):
+		case tag.Key != "" && tag.Value != "" && tag.Name != model.SpecTag:
+			value = "(hash " + tag.Value + ")"
+		default:
 			value = strconv.Quote(tag.Value)
 		}
 		terms = append(terms, name+"="+value)

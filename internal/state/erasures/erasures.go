@@ -145,6 +145,14 @@ func RollupOf(table string, kept []model.Span, inexact bool) *logpb.DeleteRecord
 	return rollup
 }
 
+// TagKey returns the key under which a delete has only the hashes of its tags' values, or "".
+func TagKey(d *logpb.RowDelete) string {
+	if len(d.GetTags()) == 0 {
+		return ""
+	}
+	return d.Tags[0].Key
+}
+
 // Empties reports whether a delete takes all of its table, as that of a drop does.
 func Empties(d *logpb.RowDelete) bool {
 	return spans.Of(d) == model.AllTime() && len(d.Tags) == 0 && d.Shard == nil

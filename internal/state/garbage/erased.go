@@ -45,6 +45,11 @@ func (s *State) AddRecords(records map[uint64]*logpb.DeleteRecord) {
 	s.amendErased(func(e *logpb.Erasure) bool { return !e.Void && e.Record == nil }, func(e *logpb.Erasure) { e.Record = records[e.Delete.GetIndex()] })
 }
 
+// AmendDeletes changes the finished deletes at some indexes.
+func (s *State) AmendDeletes(indexes map[uint64]bool, amend func(*logpb.RowDelete)) {
+	s.amendErased(func(e *logpb.Erasure) bool { return indexes[e.Delete.GetIndex()] }, func(e *logpb.Erasure) { amend(e.Delete) })
+}
+
 // Erased yields the latest deletes that have finished, newest first.
 func (v *Bin) Erased() iter.Seq[*logpb.Erasure] {
 	return func(yield func(*logpb.Erasure) bool) {

@@ -28,7 +28,8 @@ type State struct{ *Board }
 // IsLeaders reports whether only the leader may give a command.
 func (v *Board) IsLeaders(command *logpb.JobsCommand) bool {
 	named := cmp.Or(v.Job(command.GetEnd().GetId()), v.Job(command.GetCopy().GetJob()))
-	return command.GetIntent() != nil || command.GetEnds() != nil || command.GetHalt() != nil || named != nil && named.Kind != Compaction
+	return command.GetIntent() != nil || command.GetEnds() != nil || command.GetHalt() != nil || command.GetHashTags() != nil ||
+		named != nil && named.Kind != Compaction
 }
 
 // Halt says why the cluster refuses all changes. It is empty if it does not.

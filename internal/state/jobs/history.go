@@ -3,6 +3,8 @@ package jobs
 import (
 	"iter"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/cow"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -34,6 +36,18 @@ func (s *State) RecordOrder(order *logpb.Order, env Env) {
 		order.Stamp = env.Clock.Now
 	}
 	s.orders.PushMessage(order, maxOrders)
+}
+
+// AmendDeletes changes the deletes among the orders at some indexes.
+func (s *State) AmendDeletes(indexes map[uint64]bool, amend func(*logpb.RowDelete)) {
+	s.orders.Amend(func(record []byte) []byte {
+		var order logpb.Order
+		if proto.Unmarshal(record, &order) != nil || order.GetDelete() == nil || !indexes[order.Index] {
+			return record
+		}
+		amend(order.GetDelete())
+		return cow.Marshal(&order)
+	})
 }
 
 // Orders yields the latest orders that were applied, newest first.

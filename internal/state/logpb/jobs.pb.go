@@ -260,6 +260,7 @@ type JobsCommand struct {
 	//	*JobsCommand_Note_
 	//	*JobsCommand_Undo
 	//	*JobsCommand_Copy_
+	//	*JobsCommand_HashTags_
 	Change        isJobsCommand_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -383,6 +384,15 @@ func (x *JobsCommand) GetCopy() *JobsCommand_Copy {
 	return nil
 }
 
+func (x *JobsCommand) GetHashTags() *JobsCommand_HashTags {
+	if x != nil {
+		if x, ok := x.Change.(*JobsCommand_HashTags_); ok {
+			return x.HashTags
+		}
+	}
+	return nil
+}
+
 type isJobsCommand_Change interface {
 	isJobsCommand_Change()
 }
@@ -424,6 +434,10 @@ type JobsCommand_Copy_ struct {
 	Copy *JobsCommand_Copy `protobuf:"bytes,131,opt,name=copy,proto3,oneof"`
 }
 
+type JobsCommand_HashTags_ struct {
+	HashTags *JobsCommand_HashTags `protobuf:"bytes,132,opt,name=hash_tags,json=hashTags,proto3,oneof"`
+}
+
 func (*JobsCommand_Order) isJobsCommand_Change() {}
 
 func (*JobsCommand_Intent) isJobsCommand_Change() {}
@@ -441,6 +455,8 @@ func (*JobsCommand_Note_) isJobsCommand_Change() {}
 func (*JobsCommand_Undo) isJobsCommand_Change() {}
 
 func (*JobsCommand_Copy_) isJobsCommand_Change() {}
+
+func (*JobsCommand_HashTags_) isJobsCommand_Change() {}
 
 // Order is what an operator asks for.
 type Order struct {
@@ -4936,6 +4952,59 @@ func (x *JobsCommand_Note) GetOriginals() *OriginalsCheck {
 	return nil
 }
 
+// HashTags replaces the values of the tags of some erased deletes by their hashes under a key.
+type JobsCommand_HashTags struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Indexes       []uint64               `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobsCommand_HashTags) Reset() {
+	*x = JobsCommand_HashTags{}
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobsCommand_HashTags) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobsCommand_HashTags) ProtoMessage() {}
+
+func (x *JobsCommand_HashTags) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobsCommand_HashTags.ProtoReflect.Descriptor instead.
+func (*JobsCommand_HashTags) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{0, 2}
+}
+
+func (x *JobsCommand_HashTags) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *JobsCommand_HashTags) GetIndexes() []uint64 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
 // Ends closes many of the leader's jobs. One that is refused stays open, and spoils no other.
 type JobsCommand_Ends struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4946,7 +5015,7 @@ type JobsCommand_Ends struct {
 
 func (x *JobsCommand_Ends) Reset() {
 	*x = JobsCommand_Ends{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4958,7 +5027,7 @@ func (x *JobsCommand_Ends) String() string {
 func (*JobsCommand_Ends) ProtoMessage() {}
 
 func (x *JobsCommand_Ends) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4971,7 +5040,7 @@ func (x *JobsCommand_Ends) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsCommand_Ends.ProtoReflect.Descriptor instead.
 func (*JobsCommand_Ends) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{0, 2}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{0, 3}
 }
 
 func (x *JobsCommand_Ends) GetEnds() []*JobEnd {
@@ -4992,7 +5061,7 @@ type JobsCommand_Halt struct {
 
 func (x *JobsCommand_Halt) Reset() {
 	*x = JobsCommand_Halt{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5004,7 +5073,7 @@ func (x *JobsCommand_Halt) String() string {
 func (*JobsCommand_Halt) ProtoMessage() {}
 
 func (x *JobsCommand_Halt) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5017,7 +5086,7 @@ func (x *JobsCommand_Halt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsCommand_Halt.ProtoReflect.Descriptor instead.
 func (*JobsCommand_Halt) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{0, 3}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{0, 4}
 }
 
 func (x *JobsCommand_Halt) GetTerm() uint64 {
@@ -5045,7 +5114,7 @@ type Revocable_Obstacle struct {
 
 func (x *Revocable_Obstacle) Reset() {
 	*x = Revocable_Obstacle{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5057,7 +5126,7 @@ func (x *Revocable_Obstacle) String() string {
 func (*Revocable_Obstacle) ProtoMessage() {}
 
 func (x *Revocable_Obstacle) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5088,16 +5157,18 @@ func (x *Revocable_Obstacle) GetWhat() string {
 }
 
 type RowDelete_Tag struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Value         string                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Value string                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// Set on each tag of a delete that has been erased. The value is then only its hash under this key.
+	Key           string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RowDelete_Tag) Reset() {
 	*x = RowDelete_Tag{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[36]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5109,7 +5180,7 @@ func (x *RowDelete_Tag) String() string {
 func (*RowDelete_Tag) ProtoMessage() {}
 
 func (x *RowDelete_Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[36]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5139,6 +5210,13 @@ func (x *RowDelete_Tag) GetValue() string {
 	return ""
 }
 
+func (x *RowDelete_Tag) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 type Erasure_Part struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -5157,7 +5235,7 @@ type Erasure_Part struct {
 
 func (x *Erasure_Part) Reset() {
 	*x = Erasure_Part{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[37]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5169,7 +5247,7 @@ func (x *Erasure_Part) String() string {
 func (*Erasure_Part) ProtoMessage() {}
 
 func (x *Erasure_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[37]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5247,7 +5325,7 @@ type DeleteRecord_Rollup struct {
 
 func (x *DeleteRecord_Rollup) Reset() {
 	*x = DeleteRecord_Rollup{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[38]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5259,7 +5337,7 @@ func (x *DeleteRecord_Rollup) String() string {
 func (*DeleteRecord_Rollup) ProtoMessage() {}
 
 func (x *DeleteRecord_Rollup) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[38]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5306,7 +5384,7 @@ type JobResult_Windows struct {
 
 func (x *JobResult_Windows) Reset() {
 	*x = JobResult_Windows{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[39]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5318,7 +5396,7 @@ func (x *JobResult_Windows) String() string {
 func (*JobResult_Windows) ProtoMessage() {}
 
 func (x *JobResult_Windows) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[39]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5358,7 +5436,7 @@ type JobResult_Removal struct {
 
 func (x *JobResult_Removal) Reset() {
 	*x = JobResult_Removal{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[40]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5370,7 +5448,7 @@ func (x *JobResult_Removal) String() string {
 func (*JobResult_Removal) ProtoMessage() {}
 
 func (x *JobResult_Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[40]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5412,7 +5490,7 @@ type JobResult_Pass struct {
 
 func (x *JobResult_Pass) Reset() {
 	*x = JobResult_Pass{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[41]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5424,7 +5502,7 @@ func (x *JobResult_Pass) String() string {
 func (*JobResult_Pass) ProtoMessage() {}
 
 func (x *JobResult_Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[41]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5465,7 +5543,7 @@ type JobResult_Input struct {
 
 func (x *JobResult_Input) Reset() {
 	*x = JobResult_Input{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[42]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5477,7 +5555,7 @@ func (x *JobResult_Input) String() string {
 func (*JobResult_Input) ProtoMessage() {}
 
 func (x *JobResult_Input) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[42]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5532,7 +5610,7 @@ type JobResult_Output struct {
 
 func (x *JobResult_Output) Reset() {
 	*x = JobResult_Output{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[43]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5544,7 +5622,7 @@ func (x *JobResult_Output) String() string {
 func (*JobResult_Output) ProtoMessage() {}
 
 func (x *JobResult_Output) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[43]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5634,7 +5712,7 @@ type Sweep_Pass struct {
 
 func (x *Sweep_Pass) Reset() {
 	*x = Sweep_Pass{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[44]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5646,7 +5724,7 @@ func (x *Sweep_Pass) String() string {
 func (*Sweep_Pass) ProtoMessage() {}
 
 func (x *Sweep_Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[44]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5686,7 +5764,7 @@ type JobsState_Queue struct {
 
 func (x *JobsState_Queue) Reset() {
 	*x = JobsState_Queue{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[45]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5698,7 +5776,7 @@ func (x *JobsState_Queue) String() string {
 func (*JobsState_Queue) ProtoMessage() {}
 
 func (x *JobsState_Queue) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[45]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5738,7 +5816,7 @@ type UndoStep_Extend struct {
 
 func (x *UndoStep_Extend) Reset() {
 	*x = UndoStep_Extend{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[46]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5750,7 +5828,7 @@ func (x *UndoStep_Extend) String() string {
 func (*UndoStep_Extend) ProtoMessage() {}
 
 func (x *UndoStep_Extend) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[46]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5782,7 +5860,7 @@ type UndoStep_Freeze struct {
 
 func (x *UndoStep_Freeze) Reset() {
 	*x = UndoStep_Freeze{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[47]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5794,7 +5872,7 @@ func (x *UndoStep_Freeze) String() string {
 func (*UndoStep_Freeze) ProtoMessage() {}
 
 func (x *UndoStep_Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[47]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5829,7 +5907,7 @@ type UndoStep_Stage struct {
 
 func (x *UndoStep_Stage) Reset() {
 	*x = UndoStep_Stage{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[48]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5841,7 +5919,7 @@ func (x *UndoStep_Stage) String() string {
 func (*UndoStep_Stage) ProtoMessage() {}
 
 func (x *UndoStep_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[48]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5890,7 +5968,7 @@ type UndoStep_Switch struct {
 
 func (x *UndoStep_Switch) Reset() {
 	*x = UndoStep_Switch{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[49]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5902,7 +5980,7 @@ func (x *UndoStep_Switch) String() string {
 func (*UndoStep_Switch) ProtoMessage() {}
 
 func (x *UndoStep_Switch) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[49]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5982,7 +6060,7 @@ type Undone_Table struct {
 
 func (x *Undone_Table) Reset() {
 	*x = Undone_Table{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[50]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5994,7 +6072,7 @@ func (x *Undone_Table) String() string {
 func (*Undone_Table) ProtoMessage() {}
 
 func (x *Undone_Table) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[50]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6063,7 +6141,7 @@ type Undone_Files struct {
 
 func (x *Undone_Files) Reset() {
 	*x = Undone_Files{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[51]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6075,7 +6153,7 @@ func (x *Undone_Files) String() string {
 func (*Undone_Files) ProtoMessage() {}
 
 func (x *Undone_Files) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[51]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6125,7 +6203,7 @@ type Undone_Write struct {
 
 func (x *Undone_Write) Reset() {
 	*x = Undone_Write{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[52]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6137,7 +6215,7 @@ func (x *Undone_Write) String() string {
 func (*Undone_Write) ProtoMessage() {}
 
 func (x *Undone_Write) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[52]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6185,7 +6263,7 @@ var File_keelson_log_v1_jobs_proto protoreflect.FileDescriptor
 
 const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\n" +
-	"\x19keelson/log/v1/jobs.proto\x12\x0ekeelson.log.v1\x1a\x1ckeelson/log/v1/objects.proto\x1a\x1bkeelson/log/v1/roster.proto\"\x90\x06\n" +
+	"\x19keelson/log/v1/jobs.proto\x12\x0ekeelson.log.v1\x1a\x1ckeelson/log/v1/objects.proto\x1a\x1bkeelson/log/v1/roster.proto\"\x8e\a\n" +
 	"\vJobsCommand\x12-\n" +
 	"\x05order\x18\x01 \x01(\v2\x15.keelson.log.v1.OrderH\x00R\x05order\x120\n" +
 	"\x06intent\x18\x02 \x01(\v2\x16.keelson.log.v1.IntentH\x00R\x06intent\x12+\n" +
@@ -6195,7 +6273,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04ends\x18\x06 \x01(\v2 .keelson.log.v1.JobsCommand.EndsH\x00R\x04ends\x126\n" +
 	"\x04note\x18F \x01(\v2 .keelson.log.v1.JobsCommand.NoteH\x00R\x04note\x12/\n" +
 	"\x04undo\x18\x82\x01 \x01(\v2\x18.keelson.log.v1.UndoStepH\x00R\x04undo\x127\n" +
-	"\x04copy\x18\x83\x01 \x01(\v2 .keelson.log.v1.JobsCommand.CopyH\x00R\x04copy\x1a*\n" +
+	"\x04copy\x18\x83\x01 \x01(\v2 .keelson.log.v1.JobsCommand.CopyH\x00R\x04copy\x12D\n" +
+	"\thash_tags\x18\x84\x01 \x01(\v2$.keelson.log.v1.JobsCommand.HashTagsH\x00R\bhashTags\x1a*\n" +
 	"\x04Copy\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\fR\x03job\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x1a\x96\x01\n" +
@@ -6203,7 +6282,10 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\aforeign\x18\x01 \x03(\tR\aforeign\x12\x17\n" +
 	"\x06change\x18\x8d\x01 \x01(\fR\x06change\x12\x1c\n" +
 	"\tunchecked\x18\x02 \x01(\tR\tunchecked\x12=\n" +
-	"\toriginals\x18\x8c\x01 \x01(\v2\x1e.keelson.log.v1.OriginalsCheckR\toriginals\x1a2\n" +
+	"\toriginals\x18\x8c\x01 \x01(\v2\x1e.keelson.log.v1.OriginalsCheckR\toriginals\x1a6\n" +
+	"\bHashTags\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
+	"\aindexes\x18\x02 \x03(\x04R\aindexes\x1a2\n" +
 	"\x04Ends\x12*\n" +
 	"\x04ends\x18\x01 \x03(\v2\x16.keelson.log.v1.JobEndR\x04ends\x1a2\n" +
 	"\x04Halt\x12\x12\n" +
@@ -6311,7 +6393,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\aDetails\x12\x1a\n" +
 	"\bintegral\x18\x01 \x03(\tR\bintegral\x12\x16\n" +
 	"\x06states\x18\x02 \x03(\tR\x06states\x12 \n" +
-	"\vpercentiles\x18\x03 \x03(\tR\vpercentiles\"\xca\x05\n" +
+	"\vpercentiles\x18\x03 \x03(\tR\vpercentiles\"\xdc\x05\n" +
 	"\tRowDelete\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x19\n" +
 	"\bmin_time\x18\x02 \x01(\x03R\aminTime\x12\x19\n" +
@@ -6335,10 +6417,11 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"finalIndex\x12\x19\n" +
 	"\bfinal_at\x18\x13 \x01(\x03R\afinalAt\x12\x18\n" +
 	"\ashields\x18\x14 \x01(\bR\ashields\x12\x14\n" +
-	"\x05after\x18\x15 \x01(\x04R\x05after\x1a/\n" +
+	"\x05after\x18\x15 \x01(\x04R\x05after\x1aA\n" +
 	"\x03Tag\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"7\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\"7\n" +
 	"\x03Cut\x12\x13\n" +
 	"\x0fCUT_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tCUT_WIDEN\x10\x01\x12\f\n" +
@@ -6765,210 +6848,212 @@ func file_keelson_log_v1_jobs_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_log_v1_jobs_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_keelson_log_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_keelson_log_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_keelson_log_v1_jobs_proto_goTypes = []any{
-	(JobKind)(0),                // 0: keelson.log.v1.JobKind
-	(Revocable_Kind)(0),         // 1: keelson.log.v1.Revocable.Kind
-	(RowDelete_Cut)(0),          // 2: keelson.log.v1.RowDelete.Cut
-	(PendingUndo_Phase)(0),      // 3: keelson.log.v1.PendingUndo.Phase
-	(*JobsCommand)(nil),         // 4: keelson.log.v1.JobsCommand
-	(*Order)(nil),               // 5: keelson.log.v1.Order
-	(*Revocable)(nil),           // 6: keelson.log.v1.Revocable
-	(*Span)(nil),                // 7: keelson.log.v1.Span
-	(*Striping)(nil),            // 8: keelson.log.v1.Striping
-	(*Policy)(nil),              // 9: keelson.log.v1.Policy
-	(*Details)(nil),             // 10: keelson.log.v1.Details
-	(*RowDelete)(nil),           // 11: keelson.log.v1.RowDelete
-	(*Erasure)(nil),             // 12: keelson.log.v1.Erasure
-	(*DeleteRecord)(nil),        // 13: keelson.log.v1.DeleteRecord
-	(*Intent)(nil),              // 14: keelson.log.v1.Intent
-	(*Job)(nil),                 // 15: keelson.log.v1.Job
-	(*JobEnd)(nil),              // 16: keelson.log.v1.JobEnd
-	(*JobResult)(nil),           // 17: keelson.log.v1.JobResult
-	(*Checkpoint)(nil),          // 18: keelson.log.v1.Checkpoint
-	(*Setback)(nil),             // 19: keelson.log.v1.Setback
-	(*Run)(nil),                 // 20: keelson.log.v1.Run
-	(*LastIntent)(nil),          // 21: keelson.log.v1.LastIntent
-	(*Sweep)(nil),               // 22: keelson.log.v1.Sweep
-	(*JobsState)(nil),           // 23: keelson.log.v1.JobsState
-	(*TableChunk)(nil),          // 24: keelson.log.v1.TableChunk
-	(*TableRecord)(nil),         // 25: keelson.log.v1.TableRecord
-	(*TableSchema)(nil),         // 26: keelson.log.v1.TableSchema
-	(*StandingDelete)(nil),      // 27: keelson.log.v1.StandingDelete
-	(*Reservation)(nil),         // 28: keelson.log.v1.Reservation
-	(*RollupRecord)(nil),        // 29: keelson.log.v1.RollupRecord
-	(*Stretch)(nil),             // 30: keelson.log.v1.Stretch
-	(*TableState)(nil),          // 31: keelson.log.v1.TableState
-	(*UndoStep)(nil),            // 32: keelson.log.v1.UndoStep
-	(*PendingUndo)(nil),         // 33: keelson.log.v1.PendingUndo
-	(*Undone)(nil),              // 34: keelson.log.v1.Undone
-	(*JobsCommand_Copy)(nil),    // 35: keelson.log.v1.JobsCommand.Copy
-	(*JobsCommand_Note)(nil),    // 36: keelson.log.v1.JobsCommand.Note
-	(*JobsCommand_Ends)(nil),    // 37: keelson.log.v1.JobsCommand.Ends
-	(*JobsCommand_Halt)(nil),    // 38: keelson.log.v1.JobsCommand.Halt
-	(*Revocable_Obstacle)(nil),  // 39: keelson.log.v1.Revocable.Obstacle
-	(*RowDelete_Tag)(nil),       // 40: keelson.log.v1.RowDelete.Tag
-	(*Erasure_Part)(nil),        // 41: keelson.log.v1.Erasure.Part
-	(*DeleteRecord_Rollup)(nil), // 42: keelson.log.v1.DeleteRecord.Rollup
-	(*JobResult_Windows)(nil),   // 43: keelson.log.v1.JobResult.Windows
-	(*JobResult_Removal)(nil),   // 44: keelson.log.v1.JobResult.Removal
-	(*JobResult_Pass)(nil),      // 45: keelson.log.v1.JobResult.Pass
-	(*JobResult_Input)(nil),     // 46: keelson.log.v1.JobResult.Input
-	(*JobResult_Output)(nil),    // 47: keelson.log.v1.JobResult.Output
-	(*Sweep_Pass)(nil),          // 48: keelson.log.v1.Sweep.Pass
-	(*JobsState_Queue)(nil),     // 49: keelson.log.v1.JobsState.Queue
-	(*UndoStep_Extend)(nil),     // 50: keelson.log.v1.UndoStep.Extend
-	(*UndoStep_Freeze)(nil),     // 51: keelson.log.v1.UndoStep.Freeze
-	(*UndoStep_Stage)(nil),      // 52: keelson.log.v1.UndoStep.Stage
-	(*UndoStep_Switch)(nil),     // 53: keelson.log.v1.UndoStep.Switch
-	(*Undone_Table)(nil),        // 54: keelson.log.v1.Undone.Table
-	(*Undone_Files)(nil),        // 55: keelson.log.v1.Undone.Files
-	(*Undone_Write)(nil),        // 56: keelson.log.v1.Undone.Write
-	(*Hold)(nil),                // 57: keelson.log.v1.Hold
-	(*SweptPrefix)(nil),         // 58: keelson.log.v1.SweptPrefix
-	(*Priority)(nil),            // 59: keelson.log.v1.Priority
-	(*Standby)(nil),             // 60: keelson.log.v1.Standby
-	(*Collection)(nil),          // 61: keelson.log.v1.Collection
-	(*Requeued)(nil),            // 62: keelson.log.v1.Requeued
-	(*Adoptions)(nil),           // 63: keelson.log.v1.Adoptions
-	(*Revocation)(nil),          // 64: keelson.log.v1.Revocation
-	(*OriginalsCheck)(nil),      // 65: keelson.log.v1.OriginalsCheck
+	(JobKind)(0),                 // 0: keelson.log.v1.JobKind
+	(Revocable_Kind)(0),          // 1: keelson.log.v1.Revocable.Kind
+	(RowDelete_Cut)(0),           // 2: keelson.log.v1.RowDelete.Cut
+	(PendingUndo_Phase)(0),       // 3: keelson.log.v1.PendingUndo.Phase
+	(*JobsCommand)(nil),          // 4: keelson.log.v1.JobsCommand
+	(*Order)(nil),                // 5: keelson.log.v1.Order
+	(*Revocable)(nil),            // 6: keelson.log.v1.Revocable
+	(*Span)(nil),                 // 7: keelson.log.v1.Span
+	(*Striping)(nil),             // 8: keelson.log.v1.Striping
+	(*Policy)(nil),               // 9: keelson.log.v1.Policy
+	(*Details)(nil),              // 10: keelson.log.v1.Details
+	(*RowDelete)(nil),            // 11: keelson.log.v1.RowDelete
+	(*Erasure)(nil),              // 12: keelson.log.v1.Erasure
+	(*DeleteRecord)(nil),         // 13: keelson.log.v1.DeleteRecord
+	(*Intent)(nil),               // 14: keelson.log.v1.Intent
+	(*Job)(nil),                  // 15: keelson.log.v1.Job
+	(*JobEnd)(nil),               // 16: keelson.log.v1.JobEnd
+	(*JobResult)(nil),            // 17: keelson.log.v1.JobResult
+	(*Checkpoint)(nil),           // 18: keelson.log.v1.Checkpoint
+	(*Setback)(nil),              // 19: keelson.log.v1.Setback
+	(*Run)(nil),                  // 20: keelson.log.v1.Run
+	(*LastIntent)(nil),           // 21: keelson.log.v1.LastIntent
+	(*Sweep)(nil),                // 22: keelson.log.v1.Sweep
+	(*JobsState)(nil),            // 23: keelson.log.v1.JobsState
+	(*TableChunk)(nil),           // 24: keelson.log.v1.TableChunk
+	(*TableRecord)(nil),          // 25: keelson.log.v1.TableRecord
+	(*TableSchema)(nil),          // 26: keelson.log.v1.TableSchema
+	(*StandingDelete)(nil),       // 27: keelson.log.v1.StandingDelete
+	(*Reservation)(nil),          // 28: keelson.log.v1.Reservation
+	(*RollupRecord)(nil),         // 29: keelson.log.v1.RollupRecord
+	(*Stretch)(nil),              // 30: keelson.log.v1.Stretch
+	(*TableState)(nil),           // 31: keelson.log.v1.TableState
+	(*UndoStep)(nil),             // 32: keelson.log.v1.UndoStep
+	(*PendingUndo)(nil),          // 33: keelson.log.v1.PendingUndo
+	(*Undone)(nil),               // 34: keelson.log.v1.Undone
+	(*JobsCommand_Copy)(nil),     // 35: keelson.log.v1.JobsCommand.Copy
+	(*JobsCommand_Note)(nil),     // 36: keelson.log.v1.JobsCommand.Note
+	(*JobsCommand_HashTags)(nil), // 37: keelson.log.v1.JobsCommand.HashTags
+	(*JobsCommand_Ends)(nil),     // 38: keelson.log.v1.JobsCommand.Ends
+	(*JobsCommand_Halt)(nil),     // 39: keelson.log.v1.JobsCommand.Halt
+	(*Revocable_Obstacle)(nil),   // 40: keelson.log.v1.Revocable.Obstacle
+	(*RowDelete_Tag)(nil),        // 41: keelson.log.v1.RowDelete.Tag
+	(*Erasure_Part)(nil),         // 42: keelson.log.v1.Erasure.Part
+	(*DeleteRecord_Rollup)(nil),  // 43: keelson.log.v1.DeleteRecord.Rollup
+	(*JobResult_Windows)(nil),    // 44: keelson.log.v1.JobResult.Windows
+	(*JobResult_Removal)(nil),    // 45: keelson.log.v1.JobResult.Removal
+	(*JobResult_Pass)(nil),       // 46: keelson.log.v1.JobResult.Pass
+	(*JobResult_Input)(nil),      // 47: keelson.log.v1.JobResult.Input
+	(*JobResult_Output)(nil),     // 48: keelson.log.v1.JobResult.Output
+	(*Sweep_Pass)(nil),           // 49: keelson.log.v1.Sweep.Pass
+	(*JobsState_Queue)(nil),      // 50: keelson.log.v1.JobsState.Queue
+	(*UndoStep_Extend)(nil),      // 51: keelson.log.v1.UndoStep.Extend
+	(*UndoStep_Freeze)(nil),      // 52: keelson.log.v1.UndoStep.Freeze
+	(*UndoStep_Stage)(nil),       // 53: keelson.log.v1.UndoStep.Stage
+	(*UndoStep_Switch)(nil),      // 54: keelson.log.v1.UndoStep.Switch
+	(*Undone_Table)(nil),         // 55: keelson.log.v1.Undone.Table
+	(*Undone_Files)(nil),         // 56: keelson.log.v1.Undone.Files
+	(*Undone_Write)(nil),         // 57: keelson.log.v1.Undone.Write
+	(*Hold)(nil),                 // 58: keelson.log.v1.Hold
+	(*SweptPrefix)(nil),          // 59: keelson.log.v1.SweptPrefix
+	(*Priority)(nil),             // 60: keelson.log.v1.Priority
+	(*Standby)(nil),              // 61: keelson.log.v1.Standby
+	(*Collection)(nil),           // 62: keelson.log.v1.Collection
+	(*Requeued)(nil),             // 63: keelson.log.v1.Requeued
+	(*Adoptions)(nil),            // 64: keelson.log.v1.Adoptions
+	(*Revocation)(nil),           // 65: keelson.log.v1.Revocation
+	(*OriginalsCheck)(nil),       // 66: keelson.log.v1.OriginalsCheck
 }
 var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	5,   // 0: keelson.log.v1.JobsCommand.order:type_name -> keelson.log.v1.Order
 	14,  // 1: keelson.log.v1.JobsCommand.intent:type_name -> keelson.log.v1.Intent
 	15,  // 2: keelson.log.v1.JobsCommand.claim:type_name -> keelson.log.v1.Job
 	16,  // 3: keelson.log.v1.JobsCommand.end:type_name -> keelson.log.v1.JobEnd
-	38,  // 4: keelson.log.v1.JobsCommand.halt:type_name -> keelson.log.v1.JobsCommand.Halt
-	37,  // 5: keelson.log.v1.JobsCommand.ends:type_name -> keelson.log.v1.JobsCommand.Ends
+	39,  // 4: keelson.log.v1.JobsCommand.halt:type_name -> keelson.log.v1.JobsCommand.Halt
+	38,  // 5: keelson.log.v1.JobsCommand.ends:type_name -> keelson.log.v1.JobsCommand.Ends
 	36,  // 6: keelson.log.v1.JobsCommand.note:type_name -> keelson.log.v1.JobsCommand.Note
 	32,  // 7: keelson.log.v1.JobsCommand.undo:type_name -> keelson.log.v1.UndoStep
 	35,  // 8: keelson.log.v1.JobsCommand.copy:type_name -> keelson.log.v1.JobsCommand.Copy
-	9,   // 9: keelson.log.v1.Order.set:type_name -> keelson.log.v1.Policy
-	0,   // 10: keelson.log.v1.Order.clear:type_name -> keelson.log.v1.JobKind
-	0,   // 11: keelson.log.v1.Order.pause:type_name -> keelson.log.v1.JobKind
-	0,   // 12: keelson.log.v1.Order.resume:type_name -> keelson.log.v1.JobKind
-	11,  // 13: keelson.log.v1.Order.delete:type_name -> keelson.log.v1.RowDelete
-	57,  // 14: keelson.log.v1.Order.hold:type_name -> keelson.log.v1.Hold
-	58,  // 15: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
-	7,   // 16: keelson.log.v1.Order.reopen:type_name -> keelson.log.v1.Span
-	46,  // 17: keelson.log.v1.Order.lost:type_name -> keelson.log.v1.JobResult.Input
-	59,  // 18: keelson.log.v1.Order.priority:type_name -> keelson.log.v1.Priority
-	7,   // 19: keelson.log.v1.Order.vouch:type_name -> keelson.log.v1.Span
-	7,   // 20: keelson.log.v1.Order.left_behind:type_name -> keelson.log.v1.Span
-	34,  // 21: keelson.log.v1.Order.undo:type_name -> keelson.log.v1.Undone
-	60,  // 22: keelson.log.v1.Order.add_standby:type_name -> keelson.log.v1.Standby
-	34,  // 23: keelson.log.v1.Order.revoke:type_name -> keelson.log.v1.Undone
-	13,  // 24: keelson.log.v1.Order.record:type_name -> keelson.log.v1.DeleteRecord
-	1,   // 25: keelson.log.v1.Revocable.kind:type_name -> keelson.log.v1.Revocable.Kind
-	9,   // 26: keelson.log.v1.Revocable.policy:type_name -> keelson.log.v1.Policy
-	7,   // 27: keelson.log.v1.Revocable.spans:type_name -> keelson.log.v1.Span
-	25,  // 28: keelson.log.v1.Revocable.before:type_name -> keelson.log.v1.TableRecord
-	27,  // 29: keelson.log.v1.Revocable.standing:type_name -> keelson.log.v1.StandingDelete
-	39,  // 30: keelson.log.v1.Revocable.obstacles:type_name -> keelson.log.v1.Revocable.Obstacle
-	0,   // 31: keelson.log.v1.Policy.kind:type_name -> keelson.log.v1.JobKind
-	10,  // 32: keelson.log.v1.Policy.details:type_name -> keelson.log.v1.Details
-	10,  // 33: keelson.log.v1.Policy.forget:type_name -> keelson.log.v1.Details
-	40,  // 34: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
-	2,   // 35: keelson.log.v1.RowDelete.cut:type_name -> keelson.log.v1.RowDelete.Cut
-	8,   // 36: keelson.log.v1.RowDelete.striping:type_name -> keelson.log.v1.Striping
-	11,  // 37: keelson.log.v1.Erasure.delete:type_name -> keelson.log.v1.RowDelete
-	41,  // 38: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
-	13,  // 39: keelson.log.v1.Erasure.record:type_name -> keelson.log.v1.DeleteRecord
-	42,  // 40: keelson.log.v1.DeleteRecord.rollups:type_name -> keelson.log.v1.DeleteRecord.Rollup
-	15,  // 41: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
-	0,   // 42: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
-	61,  // 43: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
-	8,   // 44: keelson.log.v1.Job.striping:type_name -> keelson.log.v1.Striping
-	17,  // 45: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
-	46,  // 46: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
-	46,  // 47: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
-	47,  // 48: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
-	18,  // 49: keelson.log.v1.JobResult.checkpoint:type_name -> keelson.log.v1.Checkpoint
-	46,  // 50: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
-	44,  // 51: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
-	45,  // 52: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
-	43,  // 53: keelson.log.v1.JobResult.carried:type_name -> keelson.log.v1.JobResult.Windows
-	15,  // 54: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
-	0,   // 55: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
-	8,   // 56: keelson.log.v1.Run.striping:type_name -> keelson.log.v1.Striping
-	48,  // 57: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
-	31,  // 58: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
-	15,  // 59: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
-	19,  // 60: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
-	21,  // 61: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
-	22,  // 62: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
-	49,  // 63: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
-	18,  // 64: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
-	57,  // 65: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
-	62,  // 66: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
-	12,  // 67: keelson.log.v1.JobsState.erasures:type_name -> keelson.log.v1.Erasure
-	27,  // 68: keelson.log.v1.JobsState.standing:type_name -> keelson.log.v1.StandingDelete
-	63,  // 69: keelson.log.v1.JobsState.adoptions:type_name -> keelson.log.v1.Adoptions
-	33,  // 70: keelson.log.v1.JobsState.undo:type_name -> keelson.log.v1.PendingUndo
-	64,  // 71: keelson.log.v1.JobsState.revocations:type_name -> keelson.log.v1.Revocation
-	60,  // 72: keelson.log.v1.JobsState.standbys:type_name -> keelson.log.v1.Standby
-	6,   // 73: keelson.log.v1.JobsState.revocables:type_name -> keelson.log.v1.Revocable
-	25,  // 74: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
-	9,   // 75: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
-	11,  // 76: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
-	30,  // 77: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
-	29,  // 78: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
-	30,  // 79: keelson.log.v1.TableRecord.gone:type_name -> keelson.log.v1.Stretch
-	30,  // 80: keelson.log.v1.TableRecord.unchecked:type_name -> keelson.log.v1.Stretch
-	30,  // 81: keelson.log.v1.TableRecord.untouched:type_name -> keelson.log.v1.Stretch
-	28,  // 82: keelson.log.v1.TableRecord.reserved:type_name -> keelson.log.v1.Reservation
-	26,  // 83: keelson.log.v1.TableRecord.schema:type_name -> keelson.log.v1.TableSchema
-	30,  // 84: keelson.log.v1.TableRecord.removals:type_name -> keelson.log.v1.Stretch
-	30,  // 85: keelson.log.v1.TableRecord.texts_unknown:type_name -> keelson.log.v1.Stretch
-	30,  // 86: keelson.log.v1.TableRecord.veiled:type_name -> keelson.log.v1.Stretch
-	7,   // 87: keelson.log.v1.TableSchema.undescribed:type_name -> keelson.log.v1.Span
-	11,  // 88: keelson.log.v1.StandingDelete.delete:type_name -> keelson.log.v1.RowDelete
-	30,  // 89: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
-	9,   // 90: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
-	30,  // 91: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
-	30,  // 92: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
-	30,  // 93: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
-	30,  // 94: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
-	30,  // 95: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
-	30,  // 96: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
-	30,  // 97: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
-	30,  // 98: keelson.log.v1.RollupRecord.surplus:type_name -> keelson.log.v1.Stretch
-	30,  // 99: keelson.log.v1.RollupRecord.dropped:type_name -> keelson.log.v1.Stretch
-	11,  // 100: keelson.log.v1.RollupRecord.surplus_of:type_name -> keelson.log.v1.RowDelete
-	30,  // 101: keelson.log.v1.RollupRecord.thinned:type_name -> keelson.log.v1.Stretch
-	8,   // 102: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
-	9,   // 103: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
-	9,   // 104: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
-	11,  // 105: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
-	30,  // 106: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
-	30,  // 107: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
-	30,  // 108: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
-	51,  // 109: keelson.log.v1.UndoStep.freeze:type_name -> keelson.log.v1.UndoStep.Freeze
-	52,  // 110: keelson.log.v1.UndoStep.stage:type_name -> keelson.log.v1.UndoStep.Stage
-	53,  // 111: keelson.log.v1.UndoStep.switch:type_name -> keelson.log.v1.UndoStep.Switch
-	50,  // 112: keelson.log.v1.UndoStep.extend:type_name -> keelson.log.v1.UndoStep.Extend
-	3,   // 113: keelson.log.v1.PendingUndo.phase:type_name -> keelson.log.v1.PendingUndo.Phase
-	54,  // 114: keelson.log.v1.Undone.tables:type_name -> keelson.log.v1.Undone.Table
-	56,  // 115: keelson.log.v1.Undone.overtaken:type_name -> keelson.log.v1.Undone.Write
-	65,  // 116: keelson.log.v1.JobsCommand.Note.originals:type_name -> keelson.log.v1.OriginalsCheck
-	16,  // 117: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
-	7,   // 118: keelson.log.v1.DeleteRecord.Rollup.kept:type_name -> keelson.log.v1.Span
-	8,   // 119: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
-	25,  // 120: keelson.log.v1.UndoStep.Switch.tables:type_name -> keelson.log.v1.TableRecord
-	12,  // 121: keelson.log.v1.UndoStep.Switch.erasures:type_name -> keelson.log.v1.Erasure
-	27,  // 122: keelson.log.v1.UndoStep.Switch.standing:type_name -> keelson.log.v1.StandingDelete
-	5,   // 123: keelson.log.v1.UndoStep.Switch.order:type_name -> keelson.log.v1.Order
-	55,  // 124: keelson.log.v1.Undone.Table.returned:type_name -> keelson.log.v1.Undone.Files
-	55,  // 125: keelson.log.v1.Undone.Table.withdrawn:type_name -> keelson.log.v1.Undone.Files
-	55,  // 126: keelson.log.v1.Undone.Table.uncovered:type_name -> keelson.log.v1.Undone.Files
-	55,  // 127: keelson.log.v1.Undone.Table.expiring:type_name -> keelson.log.v1.Undone.Files
-	7,   // 128: keelson.log.v1.Undone.Write.span:type_name -> keelson.log.v1.Span
-	129, // [129:129] is the sub-list for method output_type
-	129, // [129:129] is the sub-list for method input_type
-	129, // [129:129] is the sub-list for extension type_name
-	129, // [129:129] is the sub-list for extension extendee
-	0,   // [0:129] is the sub-list for field type_name
+	37,  // 9: keelson.log.v1.JobsCommand.hash_tags:type_name -> keelson.log.v1.JobsCommand.HashTags
+	9,   // 10: keelson.log.v1.Order.set:type_name -> keelson.log.v1.Policy
+	0,   // 11: keelson.log.v1.Order.clear:type_name -> keelson.log.v1.JobKind
+	0,   // 12: keelson.log.v1.Order.pause:type_name -> keelson.log.v1.JobKind
+	0,   // 13: keelson.log.v1.Order.resume:type_name -> keelson.log.v1.JobKind
+	11,  // 14: keelson.log.v1.Order.delete:type_name -> keelson.log.v1.RowDelete
+	58,  // 15: keelson.log.v1.Order.hold:type_name -> keelson.log.v1.Hold
+	59,  // 16: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
+	7,   // 17: keelson.log.v1.Order.reopen:type_name -> keelson.log.v1.Span
+	47,  // 18: keelson.log.v1.Order.lost:type_name -> keelson.log.v1.JobResult.Input
+	60,  // 19: keelson.log.v1.Order.priority:type_name -> keelson.log.v1.Priority
+	7,   // 20: keelson.log.v1.Order.vouch:type_name -> keelson.log.v1.Span
+	7,   // 21: keelson.log.v1.Order.left_behind:type_name -> keelson.log.v1.Span
+	34,  // 22: keelson.log.v1.Order.undo:type_name -> keelson.log.v1.Undone
+	61,  // 23: keelson.log.v1.Order.add_standby:type_name -> keelson.log.v1.Standby
+	34,  // 24: keelson.log.v1.Order.revoke:type_name -> keelson.log.v1.Undone
+	13,  // 25: keelson.log.v1.Order.record:type_name -> keelson.log.v1.DeleteRecord
+	1,   // 26: keelson.log.v1.Revocable.kind:type_name -> keelson.log.v1.Revocable.Kind
+	9,   // 27: keelson.log.v1.Revocable.policy:type_name -> keelson.log.v1.Policy
+	7,   // 28: keelson.log.v1.Revocable.spans:type_name -> keelson.log.v1.Span
+	25,  // 29: keelson.log.v1.Revocable.before:type_name -> keelson.log.v1.TableRecord
+	27,  // 30: keelson.log.v1.Revocable.standing:type_name -> keelson.log.v1.StandingDelete
+	40,  // 31: keelson.log.v1.Revocable.obstacles:type_name -> keelson.log.v1.Revocable.Obstacle
+	0,   // 32: keelson.log.v1.Policy.kind:type_name -> keelson.log.v1.JobKind
+	10,  // 33: keelson.log.v1.Policy.details:type_name -> keelson.log.v1.Details
+	10,  // 34: keelson.log.v1.Policy.forget:type_name -> keelson.log.v1.Details
+	41,  // 35: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
+	2,   // 36: keelson.log.v1.RowDelete.cut:type_name -> keelson.log.v1.RowDelete.Cut
+	8,   // 37: keelson.log.v1.RowDelete.striping:type_name -> keelson.log.v1.Striping
+	11,  // 38: keelson.log.v1.Erasure.delete:type_name -> keelson.log.v1.RowDelete
+	42,  // 39: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
+	13,  // 40: keelson.log.v1.Erasure.record:type_name -> keelson.log.v1.DeleteRecord
+	43,  // 41: keelson.log.v1.DeleteRecord.rollups:type_name -> keelson.log.v1.DeleteRecord.Rollup
+	15,  // 42: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
+	0,   // 43: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
+	62,  // 44: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
+	8,   // 45: keelson.log.v1.Job.striping:type_name -> keelson.log.v1.Striping
+	17,  // 46: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
+	47,  // 47: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
+	47,  // 48: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
+	48,  // 49: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
+	18,  // 50: keelson.log.v1.JobResult.checkpoint:type_name -> keelson.log.v1.Checkpoint
+	47,  // 51: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
+	45,  // 52: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
+	46,  // 53: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
+	44,  // 54: keelson.log.v1.JobResult.carried:type_name -> keelson.log.v1.JobResult.Windows
+	15,  // 55: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
+	0,   // 56: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
+	8,   // 57: keelson.log.v1.Run.striping:type_name -> keelson.log.v1.Striping
+	49,  // 58: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
+	31,  // 59: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
+	15,  // 60: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
+	19,  // 61: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
+	21,  // 62: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
+	22,  // 63: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
+	50,  // 64: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
+	18,  // 65: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
+	58,  // 66: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
+	63,  // 67: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
+	12,  // 68: keelson.log.v1.JobsState.erasures:type_name -> keelson.log.v1.Erasure
+	27,  // 69: keelson.log.v1.JobsState.standing:type_name -> keelson.log.v1.StandingDelete
+	64,  // 70: keelson.log.v1.JobsState.adoptions:type_name -> keelson.log.v1.Adoptions
+	33,  // 71: keelson.log.v1.JobsState.undo:type_name -> keelson.log.v1.PendingUndo
+	65,  // 72: keelson.log.v1.JobsState.revocations:type_name -> keelson.log.v1.Revocation
+	61,  // 73: keelson.log.v1.JobsState.standbys:type_name -> keelson.log.v1.Standby
+	6,   // 74: keelson.log.v1.JobsState.revocables:type_name -> keelson.log.v1.Revocable
+	25,  // 75: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
+	9,   // 76: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
+	11,  // 77: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
+	30,  // 78: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
+	29,  // 79: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
+	30,  // 80: keelson.log.v1.TableRecord.gone:type_name -> keelson.log.v1.Stretch
+	30,  // 81: keelson.log.v1.TableRecord.unchecked:type_name -> keelson.log.v1.Stretch
+	30,  // 82: keelson.log.v1.TableRecord.untouched:type_name -> keelson.log.v1.Stretch
+	28,  // 83: keelson.log.v1.TableRecord.reserved:type_name -> keelson.log.v1.Reservation
+	26,  // 84: keelson.log.v1.TableRecord.schema:type_name -> keelson.log.v1.TableSchema
+	30,  // 85: keelson.log.v1.TableRecord.removals:type_name -> keelson.log.v1.Stretch
+	30,  // 86: keelson.log.v1.TableRecord.texts_unknown:type_name -> keelson.log.v1.Stretch
+	30,  // 87: keelson.log.v1.TableRecord.veiled:type_name -> keelson.log.v1.Stretch
+	7,   // 88: keelson.log.v1.TableSchema.undescribed:type_name -> keelson.log.v1.Span
+	11,  // 89: keelson.log.v1.StandingDelete.delete:type_name -> keelson.log.v1.RowDelete
+	30,  // 90: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
+	9,   // 91: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
+	30,  // 92: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
+	30,  // 93: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
+	30,  // 94: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
+	30,  // 95: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
+	30,  // 96: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
+	30,  // 97: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
+	30,  // 98: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
+	30,  // 99: keelson.log.v1.RollupRecord.surplus:type_name -> keelson.log.v1.Stretch
+	30,  // 100: keelson.log.v1.RollupRecord.dropped:type_name -> keelson.log.v1.Stretch
+	11,  // 101: keelson.log.v1.RollupRecord.surplus_of:type_name -> keelson.log.v1.RowDelete
+	30,  // 102: keelson.log.v1.RollupRecord.thinned:type_name -> keelson.log.v1.Stretch
+	8,   // 103: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
+	9,   // 104: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
+	9,   // 105: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
+	11,  // 106: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
+	30,  // 107: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
+	30,  // 108: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
+	30,  // 109: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
+	52,  // 110: keelson.log.v1.UndoStep.freeze:type_name -> keelson.log.v1.UndoStep.Freeze
+	53,  // 111: keelson.log.v1.UndoStep.stage:type_name -> keelson.log.v1.UndoStep.Stage
+	54,  // 112: keelson.log.v1.UndoStep.switch:type_name -> keelson.log.v1.UndoStep.Switch
+	51,  // 113: keelson.log.v1.UndoStep.extend:type_name -> keelson.log.v1.UndoStep.Extend
+	3,   // 114: keelson.log.v1.PendingUndo.phase:type_name -> keelson.log.v1.PendingUndo.Phase
+	55,  // 115: keelson.log.v1.Undone.tables:type_name -> keelson.log.v1.Undone.Table
+	57,  // 116: keelson.log.v1.Undone.overtaken:type_name -> keelson.log.v1.Undone.Write
+	66,  // 117: keelson.log.v1.JobsCommand.Note.originals:type_name -> keelson.log.v1.OriginalsCheck
+	16,  // 118: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
+	7,   // 119: keelson.log.v1.DeleteRecord.Rollup.kept:type_name -> keelson.log.v1.Span
+	8,   // 120: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
+	25,  // 121: keelson.log.v1.UndoStep.Switch.tables:type_name -> keelson.log.v1.TableRecord
+	12,  // 122: keelson.log.v1.UndoStep.Switch.erasures:type_name -> keelson.log.v1.Erasure
+	27,  // 123: keelson.log.v1.UndoStep.Switch.standing:type_name -> keelson.log.v1.StandingDelete
+	5,   // 124: keelson.log.v1.UndoStep.Switch.order:type_name -> keelson.log.v1.Order
+	56,  // 125: keelson.log.v1.Undone.Table.returned:type_name -> keelson.log.v1.Undone.Files
+	56,  // 126: keelson.log.v1.Undone.Table.withdrawn:type_name -> keelson.log.v1.Undone.Files
+	56,  // 127: keelson.log.v1.Undone.Table.uncovered:type_name -> keelson.log.v1.Undone.Files
+	56,  // 128: keelson.log.v1.Undone.Table.expiring:type_name -> keelson.log.v1.Undone.Files
+	7,   // 129: keelson.log.v1.Undone.Write.span:type_name -> keelson.log.v1.Span
+	130, // [130:130] is the sub-list for method output_type
+	130, // [130:130] is the sub-list for method input_type
+	130, // [130:130] is the sub-list for extension type_name
+	130, // [130:130] is the sub-list for extension extendee
+	0,   // [0:130] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_jobs_proto_init() }
@@ -6988,6 +7073,7 @@ func file_keelson_log_v1_jobs_proto_init() {
 		(*JobsCommand_Note_)(nil),
 		(*JobsCommand_Undo)(nil),
 		(*JobsCommand_Copy_)(nil),
+		(*JobsCommand_HashTags_)(nil),
 	}
 	file_keelson_log_v1_jobs_proto_msgTypes[1].OneofWrappers = []any{
 		(*Order_Set)(nil),
@@ -7040,7 +7126,7 @@ func file_keelson_log_v1_jobs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_jobs_proto_rawDesc), len(file_keelson_log_v1_jobs_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

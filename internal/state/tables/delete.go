@@ -61,7 +61,9 @@ func validateDelete(d *logpb.RowDelete) error {
 		if tag.Name == "" {
 			return model.Refuse(model.Invalid, "a tag has no name")
 		}
-		size += len(tag.Name) + len(tag.Value)
+		if tag.Key == "" { // A hash may be longer than its value was.
+			size += len(tag.Name) + len(tag.Value)
+		}
 	}
 	if size > maxTagBytes {
 		return model.Refuse(model.Invalid, "the tags have %d bytes; the limit is %d", size, maxTagBytes)

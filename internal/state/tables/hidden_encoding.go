@@ -52,7 +52,7 @@ func deleteProto(d *model.Delete) *logpb.RowDelete {
 		p.FinalIndex = notFinal
 	}
 	for _, name := range slices.Sorted(maps.Keys(d.Tags)) {
-		p.Tags = append(p.Tags, &logpb.RowDelete_Tag{Name: name, Value: d.Tags[name]})
+		p.Tags = append(p.Tags, &logpb.RowDelete_Tag{Name: name, Value: d.Tags[name], Key: d.TagKey})
 	}
 	return p
 }

@@ -35,7 +35,7 @@ func pendingDelete(record *logpb.RowDelete) PendingDelete {
 	if len(record.Tags) > 0 {
 		d.Tags = make(map[string]string, len(record.Tags))
 		for _, tag := range record.Tags {
-			d.Tags[tag.Name] = tag.Value
+			d.Tags[tag.Name], d.TagKey = tag.Value, tag.Key
 		}
 	}
 	return d
@@ -56,7 +56,8 @@ func (d *PendingDelete) Touches(f *model.File) bool {
 
 // mayMatch is Touches, whenever the file was written.
 func (d *PendingDelete) mayMatch(f *model.File) bool {
-	return d.Span.Overlaps(f.Span) && (d.Record.Shard == nil || *d.Record.Shard == f.Shard) && f.Striping.Admits(d.Tags) && f.Striping.Overlaps(d.Striping)
+	return d.Span.Overlaps(f.Span) && (d.Record.Shard == nil || *d.Record.Shard == f.Shard) &&
+		(d.TagKey != "" || f.Striping.Admits(d.Tags)) && f.Striping.Overlaps(d.Striping)
 }
 
 // Covers reports whether the delete hides every row of a file of its table.

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // A delete from below level 7 that named a rollup has spared the rollups beside it, and any raw rows that a restore has
@@ -62,7 +63,9 @@ func (v *View) completing(old *logpb.Erasure, from erasures.Source) (first *logp
 // picksAllOf reports whether one delete picks every series that another does, which names no shard.
 func picksAllOf(wide, narrow *logpb.Erasure) bool {
 	for _, tag := range wide.Delete.Tags {
-		isSame := func(other *logpb.RowDelete_Tag) bool { return other.Name == tag.Name && other.Value == tag.Value }
+		isSame := func(other *logpb.RowDelete_Tag) bool {
+			return other.Name == tag.Name && model.HashTag(tag.Key, other.Value) == tag.Value
+		}
 		if !slices.ContainsFunc(narrow.Delete.Tags, isSame) {
 			return false
 		}

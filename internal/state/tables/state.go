@@ -159,6 +159,9 @@ func (s *State) apply(command *logpb.JobsCommand, env jobs.Env) error {
 		return nil
 	case *logpb.JobsCommand_Note_:
 		return s.takeNote(change.Note)
+	case *logpb.JobsCommand_HashTags_:
+		s.hashTags(change.HashTags)
+		return nil
 	case *logpb.JobsCommand_Halt_:
 		return s.jobs.SetHalt(change.Halt, env)
 	}

@@ -18,7 +18,7 @@ const maxDeletes = 32
 
 // SeriesOf returns those that a delete picks, as far as a rollup's rows tell.
 func SeriesOf(d *logpb.RowDelete) Series {
-	if len(d.Tags) == 0 || d.Opaque {
+	if len(d.Tags) == 0 || d.Opaque || d.Tags[0].Key != "" {
 		return nil
 	}
 	return Series{{Tags: d.Tags}}

@@ -1,0 +1,65 @@
+package tables
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidewell-grid/keelson/internal/state/erasures"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// The values of a delete's tags may name a person. Once no object holds its rows, the state keeps only their hashes. Those
+// still find the rows, should a restore, a copy or an adoption meet them again.
+
+// ToHash returns the command that hashes the tags of the deletes which have been erased, or nil if none is left. It has the key
+// of the last one, if there was any, since a reader hashes each value of a file once for each key.
+func (v *View) ToHash(settings roster.Settings, clock jobs.Clock) *logpb.JobsCommand_HashTags {
+	command := &logpb.JobsCommand_HashTags{}
+	var erased []*logpb.Erasure
+	for erasure := range v.Erased() {
+		key := erasures.TagKey(erasure.Delete)
+		command.Key = cmp.Or(command.Key, key)
+		if key == "" && len(erasure.Delete.Tags) > 0 && v.hasNoObjects(erasure, settings, clock) {
+			erased = append(erased, erasure)
+		}
+	}
+	if len(erased) == 0 {
+		return nil
+	}
+	kept := v.KeptFor(erased, 1)
+	for _, erasure := range slices.Backward(erased) {
+		if _, waits := kept[erasure]; !waits && len(command.Indexes) < jobs.MaxFiles {
+			command.Indexes = append(command.Indexes, erasure.Delete.Index)
+		}
+	}
+	if len(command.Indexes) == 0 {
+		return nil
+	}
+	return command
+}
+
+// hasNoObjects reports whether a finished delete is erased, unless a kept original holds its rows. One that may have spared a
+// table never is by this measure, since its tags must be compared with those of other deletes.
+func (v *View) hasNoObjects(erasure *logpb.Erasure, settings roster.Settings, clock jobs.Clock) bool {
+	return !MaySpare(erasure) && v.Deleted(erasure) && v.Swept(erasure, settings) && len(v.HoldsOver(erasure, clock)) == 0
+}
+
+func (s *State) hashTags(command *logpb.JobsCommand_HashTags) {
+	indexes := map[uint64]bool{}
+	for _, index := range command.Indexes {
+		indexes[index] = true
+	}
+	hash := func(d *logpb.RowDelete) {
+		for _, tag := range d.Tags {
+			if tag.Key == "" && tag.Name != model.SpecTag { // Only its text says which rows a spec picks.
+				tag.Value = model.HashTag(command.Key, tag.Value)
+			}
+			tag.Key = cmp.Or(tag.Key, command.Key)
+		}
+	}
+	s.garbage.AmendDeletes(indexes, hash)
+	s.jobs.AmendDeletes(indexes, hash)
+}
