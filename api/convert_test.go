@@ -36,7 +36,7 @@ func fill(v reflect.Value, next *int) {
 	switch *next++; v.Kind() {
 	case reflect.Struct:
 		for declared, field := range v.Fields() {
-			if declared.Name != "Cleaned" { // which never leaves the catalog
+			if declared.Name != "Cleaned" && declared.Name != "Shared" { // which never leave the process
 				fill(field, next)
 			}
 		}

@@ -246,6 +246,19 @@ func TestAWriterWhoseCatalogFillsItsMemoryTakesNoMoreFiles(t *testing.T) {
 	}
 }
 
+func TestAWriterWhoseMemoryIsFullTakesOnlyDeletesThatAreFinal(t *testing.T) {
+	needSmallMemory(t)
+	c := start(t, local.Config{Writers: 1, Flags: append([]string{"--memory", "256MiB"}, withUndoWindow...)})
+	c.write("wind", readings(hoursAgo(2), 1))
+	c.fillCatalog()
+	args := []string{"delete", "wind", "--from", "now-1d", "--to", "now", "--tag", "turbine=north", "--yes"}
+	c.eventually("a delete is refused", func(context.Context) error {
+		_, _ = api.NewCatalogServiceClient(c.HTTP, c.leader().URL()).Commit(c.ctx(), connect.NewRequest(api.CommitRequestOf(addingAMegabyte()))) // It stays full.
+		return c.try(append(args, "--timeout", "1s")...).is(1, "can remember no more deletes")
+	})
+	c.keelson(append(args, "--erase")...)
+}
+
 // startUnequal starts three writers, of which so many followers have the least memory.
 func startUnequal(t *testing.T, small int) (cluster, []*local.Node) {
 	needSmallMemory(t)

@@ -72,10 +72,11 @@ func TestAnErasedNameIsOnlyAHashWhichStillFindsItsRows(t *testing.T) {
 	c.write("wind", points)
 	backup, hold := c.backUp()
 	objects := map[string][]byte{}
-	for object, err := range bucket.Objects(c.ctx(), c.objects(), "data/") {
-		c.check(err)
-		objects[object.Key], _, err = c.objects().Get(c.ctx(), object.Key)
-		c.check(err)
+	for object, err := range bucket.Objects(c.ctx(), c.objects(), "") {
+		if c.check(err); strings.HasSuffix(object.Key, ".parquet") {
+			objects[object.Key], _, err = c.objects().Get(c.ctx(), object.Key)
+			c.check(err)
+		}
 	}
 	index := c.deleteTurbine("north", hoursAgo(3), hoursAgo(1))
 	c.awaitDelete(index, "is removed", `"north"`)

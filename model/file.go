@@ -60,6 +60,8 @@ type File struct {
 	Cleaned uint64
 	// PendingDeletes must be honoured by every read of the file. Listings set it.
 	PendingDeletes []Delete
+	// Shared may be set by a listing with Selection.Sharing.
+	Shared *SharedDeletes
 	// Expired holds the spans in which retention has dropped other files. Reads must hide this
 	// file's rows there, or a value that a dropped file overrode would return. Listings set it.
 	Expired []Span
@@ -158,4 +160,7 @@ type Selection struct {
 	// Shard is nil to pick every shard.
 	Shard *string
 	Span  Span
+	// Sharing is for a listing that is only read, by a caller that indexes deletes. A file with many may then get some more,
+	// which match none of its rows. In return its list is a tail of its Shared one, and costs no time.
+	Sharing bool
 }

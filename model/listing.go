@@ -44,7 +44,7 @@ type DeleteLists struct {
 
 // Share gives a file the list of an earlier one, if they are the same. It returns the length of a list that is new.
 func (l *DeleteLists) Share(f *File) int {
-	if len(f.PendingDeletes) == 0 {
+	if _, isShared := f.SharedFrom(); isShared || len(f.PendingDeletes) == 0 {
 		return 0
 	}
 	var hash uint64

@@ -34,6 +34,8 @@ type Abilities struct {
 	Grows bool
 	// Private says that only the database makes its files, so that the ingest right may commit none of them.
 	Private bool
+	// Shares says that it indexes deletes, so that a rollup's inputs may be listed with Selection.Sharing.
+	Shares bool
 }
 
 // ErrTooLarge asks for a task in smaller parts. It is allowed only if the Budget is Splittable.

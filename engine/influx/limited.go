@@ -90,7 +90,7 @@ func (m *member) extend(fields points.Lists, later bool) {
 // extent returns the part of a span in which a table has files. It ends before it begins if there is none.
 func (s *selection) extent(ctx context.Context, table string, span model.Span) (model.Span, error) {
 	extent := model.Span{Min: math.MaxInt64, Max: math.MinInt64}
-	files, err := s.snapshot.State().Files(ctx, model.Selection{Table: table, Span: span})
+	files, err := s.snapshot.State().Files(ctx, model.Selection{Table: table, Span: span, Sharing: true})
 	if err != nil {
 		return extent, err
 	}

@@ -250,14 +250,14 @@ func (w *worker) claimMerge(ctx context.Context, task model.RewriteTask, member 
 func (w *worker) prepareMerge(ctx context.Context, claimed *state.View, job *logpb.Job, task model.RewriteTask) effects {
 	e, picked := effects{result: &logpb.JobResult{ReadIndex: claimed.Position().Index}}, task.Inputs
 	task.Inputs = nil
-	annotate := claimed.Annotator(job.Table)
+	var lists model.DeleteLists
 	for _, file := range picked {
 		file, live := claimed.Catalog().Lookup(file.Table, file.ID, file.Span)
 		if !live {
 			return effects{}
 		}
-		annotate(&file)
-		tables.KeepRevocable(&file)
+		claimed.Jobs().Table(job.Table).AnnotateFinal(&file)
+		lists.Share(&file)
 		task.Inputs, e.result.Rewritten = append(task.Inputs, file), append(e.result.Rewritten, jobs.InputOf(file))
 	}
 	outputs, account, err := w.rewrite(ctx, call{job: job, limit: jobs.LeaseOf(job), shard: job.Shard, keys: job.Outputs}, task)

@@ -129,16 +129,16 @@ func mergeOf(view *state.View, end *logpb.JobEnd) (m merge, err error) {
 	}
 	// A delete that was not yet final is left out on both sides: it may be over before the landing, and then hides no forged row.
 	// An expiry does not say when it began, so it counts on both.
-	annotate := view.Annotator(m.claim.Table)
+	table := view.Jobs().Table(m.claim.Table)
+	var lists model.DeleteLists
 	for i := range m.inputs {
-		input := &m.inputs[i]
-		annotate(input)
-		input.PendingDeletes = view.Jobs().Table(m.claim.Table).AppliedAt(read, input.PendingDeletes)
+		table.AnnotateApplied(&m.inputs[i], read)
+		lists.Share(&m.inputs[i])
 	}
 	for _, output := range end.Result.Outputs {
 		file := jobs.OutputFile(m.claim.Table, output)
 		file.AsOf = read
-		annotate(&file)
+		table.AnnotateFinal(&file)
 		file.PendingDeletes = nil
 		m.outputs = append(m.outputs, file)
 	}

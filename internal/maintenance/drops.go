@@ -49,9 +49,8 @@ func (w *worker) droppable(ctx context.Context, view *state.View, job *logpb.Job
 
 // goesAtAnyTime reports whether a delete takes every row of a file, whatever their times.
 func goesAtAnyTime(view *state.View, file model.File) bool {
-	file.PendingDeletes, file.Expired = nil, nil
-	view.Jobs().Table(file.Table).Annotate(&file)
-	return slices.ContainsFunc(file.PendingDeletes, func(d model.Delete) bool { return d.Span == model.AllTime() && len(d.Tags) == 0 && !d.Revocable })
+	view.Jobs().Table(file.Table).AnnotateFinal(&file)
+	return slices.ContainsFunc(file.PendingDeletes, func(d model.Delete) bool { return d.Span == model.AllTime() && len(d.Tags) == 0 })
 }
 
 // checkSpan passes a file whose drop can destroy nothing: one that is gone, and a kept one that the store has archived.

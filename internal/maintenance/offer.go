@@ -65,7 +65,7 @@ func offersOf(view *state.View, p period, from catalog.Cursor, owns func(model.F
 	o.from, o.stripeTag = from, view.Jobs().Table(p.table).StripeTag
 	windows, sets := openWindowsOf(view, p.table), map[[2]int64][]int{}
 	var generations []tables.Generation // of each set
-	for file := range view.FilesAfter(model.Selection{Table: p.table, Shard: &p.shard, Span: p.span}, from) {
+	for file := range view.ForPlanning().FilesAfter(model.Selection{Table: p.table, Shard: &p.shard, Span: p.span}, from) {
 		if file.Span.Min < p.span.Min || !owns(file) || model.IsKept(file.Key) { // To merge a kept original would only copy it.
 			continue
 		}

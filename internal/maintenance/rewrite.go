@@ -12,7 +12,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
-	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -64,9 +63,8 @@ func (w *worker) prepareRewrites(ctx context.Context, view *state.View, record *
 // copyFile returns nil for a file that needs no copy any more.
 func (w *worker) copyFile(ctx context.Context, view *state.View, c call, planned model.File) (*fileCopy, error) {
 	file, live := view.Catalog().Lookup(planned.Table, planned.ID, planned.Span)
-	view.Jobs().Table(planned.Table).Annotate(&file)
-	pending := len(file.PendingDeletes)
-	if tables.KeepRevocable(&file); !live || len(file.PendingDeletes)+len(file.Expired) == 0 {
+	table := view.Jobs().Table(planned.Table)
+	if table.AnnotateFinal(&file); !live || len(file.PendingDeletes)+len(file.Expired) == 0 {
 		return nil, nil
 	}
 	outputs, account, err := w.rewrite(ctx, c, model.RewriteTask{
@@ -75,7 +73,7 @@ func (w *worker) copyFile(ctx context.Context, view *state.View, c call, planned
 	if err != nil {
 		return nil, err
 	}
-	return &fileCopy{file, outputs, account, len(file.PendingDeletes) < pending}, nil
+	return &fileCopy{file, outputs, account, table.KeepsRowsIn(&file)}, nil
 }
 
 // report adds the copy to a result. If named is set, its outputs say which input they are of.
@@ -119,7 +117,7 @@ func reportPasses(result *logpb.JobResult, view *state.View, job *plan.Job) {
 		return
 	}
 	missed := map[uint64]bool{}
-	for file := range view.FilesAddedAfter(job.Record.Table, job.ListedAt) {
+	for file := range view.ForPlanning().FilesAddedAfter(job.Record.Table, job.ListedAt) {
 		if len(file.PendingDeletes) > 0 && !job.Has(file.ID) {
 			for _, d := range file.PendingDeletes {
 				missed[d.Index] = true

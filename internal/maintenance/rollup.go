@@ -72,6 +72,7 @@ func rolledUp(stripeTag string, result *logpb.JobResult, outputs made, err error
 // readable lists the files of a job's series, and fails unless this node can read each. A rollup of fewer
 // would replace one of them all, and let retention drop rows that no rollup has counted.
 func (w *worker) readable(view *state.View, job *logpb.Job, files model.Selection) (inputs []model.File, err error) {
+	files.Sharing = w.Executor != nil && w.Executor.Abilities().Shares
 	for file := range view.Files(files) {
 		if !file.Striping.Overlaps(spans.StripingOf(job)) {
 			continue

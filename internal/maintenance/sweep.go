@@ -53,13 +53,13 @@ func erasureAwaitsPass(view *state.View) bool {
 	if last+int64(settings.Horizon) >= horizon {
 		return false
 	}
-	for erasure := range view.Jobs().Erasures() {
+	for erasure := range view.Jobs().Erased() {
 		if finishedAhead(erasure, view) {
 			return true
 		}
 		// The margin is for the uploads that are under way as the pass begins.
 		needed := garbage.HorizonNeeded(erasure, settings)
-		if erasure.Finished != 0 && needed < horizon-int64(settings.Horizon/leastRestShare) && len(view.Jobs().HoldsOver(erasure, clockOf(view))) == 0 {
+		if needed < horizon-int64(settings.Horizon/leastRestShare) && len(view.Jobs().HoldsOver(erasure, clockOf(view))) == 0 {
 			return needed >= last
 		}
 	}
@@ -150,7 +150,7 @@ func (s *sweeper) mayRedate(id []byte) bool {
 	if job == nil || s.newest > garbage.DatedBy(job) {
 		return false
 	}
-	for erasure := range view.Jobs().Erasures() {
+	for erasure := range view.Jobs().Erased() {
 		if erasure.Finished <= s.began && finishedAhead(erasure, view) {
 			return true
 		}

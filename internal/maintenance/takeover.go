@@ -224,7 +224,7 @@ const shortestLease = 30 * time.Second
 func isForfeit(view *state.View, claim *logpb.Job) bool {
 	held := jobs.LeaseOf(claim) - time.Duration(claim.LeaseEnd-view.Clock().Now)
 	waits := func(erasure *logpb.Erasure) bool { return view.Jobs().WaitsForClaim(erasure, claim) }
-	return hasLostItsCompactor(view, claim) && held >= shortestLease || held >= jobs.Lease && slices.ContainsFunc(view.Jobs().OpenErasures(), waits)
+	return hasLostItsCompactor(view, claim) && held >= shortestLease || held >= jobs.Lease && slices.ContainsFunc(view.Jobs().FinalErasures(), waits)
 }
 
 // hasLostItsCompactor reports whether a job is the claim of a process that is not among the members.

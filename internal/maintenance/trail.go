@@ -98,8 +98,13 @@ func annotateAt(file *model.File, index uint64, before, after *tables.Table) {
 	later := *file
 	before.Annotate(file)
 	after.Annotate(&later)
+	known := make(map[model.ID]bool, len(file.PendingDeletes))
+	for i := range file.PendingDeletes {
+		known[file.PendingDeletes[i].ID] = true
+	}
 	for _, d := range later.PendingDeletes {
-		if d.Index <= index && !slices.ContainsFunc(file.PendingDeletes, func(known model.Delete) bool { return known.ID == d.ID }) {
+		if d.Index <= index && !known[d.ID] {
+			known[d.ID] = true
 			file.PendingDeletes = append(file.PendingDeletes, d)
 		}
 	}

@@ -92,9 +92,9 @@ func undoneWork(view *state.View) (found []undone) {
 		found = append(found, undoneJob(setback.Job))
 	}
 	for t := range view.Jobs().Tables() {
-		for _, d := range t.Deletes {
+		for _, d := range t.FinalDeletes() {
 			if d.Record.Foreign > 0 {
-				found = append(found, undoneJob(plan.RecordOf(t.Name, &d)))
+				found = append(found, undoneJob(plan.RecordOf(t.Name, d)))
 			}
 		}
 	}

@@ -24,7 +24,7 @@ func (w *Runner) checkClaim(view *state.View, claim *logpb.Job) error {
 		return nil
 	}
 	sampled := 0
-	for file := range view.Files(model.Selection{Table: claim.Table, Shard: &claim.Shard, Span: spans.Of(claim)}) {
+	for file := range view.ForPlanning().Files(model.Selection{Table: claim.Table, Shard: &claim.Shard, Span: spans.Of(claim)}) {
 		if sampled++; w.deps.owns(file) || sampled > sampledClaim {
 			return nil
 		}

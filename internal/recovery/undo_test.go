@@ -402,13 +402,13 @@ func TestNoSwapMakesAMistakeLast(t *testing.T) {
 			swap := func() model.Reason {
 				return model.ReasonOf(r.Apply(r.Encode(model.Change{Add: []model.File{r.upload(t, "wind", at(listed.Span.Max))}, Remove: []model.File{listed}})).Err())
 			}
-			r.State.View().ForClients().Annotator("wind")(&listed)
+			listed = slices.Collect(r.State.View().ForClients().Files(model.Selection{Table: "wind", Span: listed.Span}))[0]
 			before := swap()
 			r.undo(t, mistake)
 			if after := swap(); before != model.Precondition || after != model.Conflict {
 				t.Fatalf("the swap got %q before the undo, and %q after it", before, after)
 			}
-			r.State.View().ForClients().Annotator("wind")(&listed)
+			listed = slices.Collect(r.State.View().ForClients().Files(model.Selection{Table: "wind", Span: listed.Span}))[0]
 			r.Commit([]model.File{r.upload(t, "wind", listed.Span)}, []model.File{listed})
 		})
 	}

@@ -92,6 +92,16 @@ func GrowsCatalog(data []byte) bool {
 	return len(change.Add) > len(change.Remove)
 }
 
+// HidesRows reports whether a command is a delete that can be undone, which every node remembers until it is final.
+func HidesRows(data []byte) bool {
+	var cmd logpb.Command
+	if IsChange(data) || proto.Unmarshal(data, &cmd) != nil {
+		return false
+	}
+	order := cmd.GetJobs().GetOrder()
+	return order.GetRevocable() && order.GetDelete() != nil
+}
+
 // MayListObjects reports whether a command is a change of files, or a step of a job.
 func MayListObjects(data []byte) bool {
 	var cmd logpb.Command

@@ -3,7 +3,6 @@ package state
 import (
 	"cmp"
 	"iter"
-	"slices"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/level"
@@ -36,13 +35,15 @@ type View struct {
 	values     values.Set
 	// veils is set if listings hide what the tables have veiled.
 	veils bool
+	// plans is set if listings leave out the deletes that are not final.
+	plans bool
 	// list, if set, takes the place of the catalog's Rows.
 	list func(catalog.Query) iter.Seq[*catalog.Row]
 }
 
 // View returns the present state, in constant time.
 func (s *State) View() *View {
-	return &View{s.position, s.roster, s.clock, s.settings, s.graces, s.catalog.Freeze(), s.ids.records.Freeze(), s.ids.floor, s.voids.Freeze(), s.jobs.Freeze(), s.marks, s.extensions, s.age, s.values, false, nil}
+	return &View{s.position, s.roster, s.clock, s.settings, s.graces, s.catalog.Freeze(), s.ids.records.Freeze(), s.ids.floor, s.voids.Freeze(), s.jobs.Freeze(), s.marks, s.extensions, s.age, s.values, false, false, nil}
 }
 
 // Position returns the place of the last entry applied.
@@ -145,6 +146,14 @@ func (v *View) ForClients() *View {
 	return &veiled
 }
 
+// ForPlanning returns a view whose listings give a file only the deletes that are final, since the others may be many thousands.
+// It is for choosing files. No row may be read by such a listing.
+func (v *View) ForPlanning() *View {
+	planning := *v
+	planning.plans = true
+	return &planning
+}
+
 // RowsAfter is FilesAfter for a caller that needs no copy of most files. Beside a row of which something may be hidden it
 // yields the file, which says what. Beside any other it yields nil. Both are valid until the next.
 func (v *View) RowsAfter(selection model.Selection, after catalog.Cursor) iter.Seq2[*catalog.Row, *model.File] {
@@ -157,7 +166,7 @@ func (v *View) rows(q catalog.Query) iter.Seq2[*catalog.Row, *model.File] {
 		list = v.catalog.Rows
 	}
 	return func(yield func(*catalog.Row, *model.File) bool) {
-		table, annotate := v.jobs.Table(q.Table), v.Annotator(q.Table)
+		table, annotate := v.jobs.Table(q.Table), v.annotator(q.Selection)
 		var file model.File
 		list(q)(func(row *catalog.Row) bool {
 			if row.CopyTo(&file); !table.MayHide(&file) && (!v.veils || !table.Veils(file.Span)) {
@@ -170,17 +179,25 @@ func (v *View) rows(q catalog.Query) iter.Seq2[*catalog.Row, *model.File] {
 	}
 }
 
-// Annotator returns a function that tells files of a table which of their rows a read must hide. The files share their
+// annotator returns a function that tells the selected files which of their rows a read must hide. The files share their
 // lists of deletes, so nobody may write to one. It is not safe for concurrent use.
-func (v *View) Annotator(table string) func(*model.File) {
-	t := v.jobs.Table(table)
+func (v *View) annotator(selection model.Selection) func(*model.File) {
+	t := v.jobs.Table(selection.Table)
 	var room []model.Delete
 	var runs deleteRuns
 	var shared model.DeleteLists
 	return func(file *model.File) {
-		room = slices.Grow(room, len(t.Deletes))
-		if t.AnnotateIn(room, file); v.veils {
-			t.Veil(file)
+		if v.veils {
+			defer t.Veil(file)
+		}
+		switch {
+		case v.plans:
+			t.AnnotateFinal(file)
+		case selection.Sharing && t.AnnotateShared(file):
+			return
+		default:
+			t.AnnotateIn(room, file)
+			room = file.PendingDeletes
 		}
 		file.PendingDeletes = runs.share(file.PendingDeletes)
 		shared.Share(file)

@@ -59,7 +59,7 @@ func (*Executor) Owns(file model.File) bool { return host.Owns(file) }
 // Abilities implements model.Streamer. The files are private since only a writer makes one, from points that it
 // has parsed, and no reading of a stranger's Parquet is both cheap and sure.
 func (*Executor) Abilities() model.Abilities {
-	return model.Abilities{KeepsTags: true, Stripes: true, Carries: true, Grows: true, Private: true}
+	return model.Abilities{KeepsTags: true, Stripes: true, Carries: true, Grows: true, Private: true, Shares: true}
 }
 
 // Key implements model.Executor.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"iter"
 	"math"
-	"slices"
 
 	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/host"
@@ -24,7 +23,7 @@ const (
 // list returns the files of a table that bear on a selection. It waits for the memory of a long list, and holds that
 // until release is called. If lacks is set, it leaves out the files for which that is true.
 func (s *Snapshot) list(ctx context.Context, table string, selection *reading.Selection, lacks func(*model.File) bool) (_ []*model.File, release func(), _ error) {
-	listing, err := s.state.Files(ctx, model.Selection{Table: table, Shard: selection.Shard, Span: selection.Span})
+	listing, err := s.state.Files(ctx, model.Selection{Table: table, Shard: selection.Shard, Span: selection.Span, Sharing: true})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -92,7 +91,7 @@ var errTooManyFiles = model.Refuse(model.Invalid, "the query reads over %d files
 // bearsOn reports whether a query that has so many files already must read another. It refuses one that it cannot.
 func bearsOn(file *model.File, selection *reading.Selection, already int) (bool, error) {
 	switch {
-	case allHidden(file):
+	case reading.AllHidden(file):
 		return false, nil
 	case !host.Owns(*file):
 		return false, model.Refuse(ForeignFile, "the query's range holds %s, which the built-in engine did not write and cannot read", file.Key)
@@ -102,12 +101,4 @@ func bearsOn(file *model.File, selection *reading.Selection, already int) (bool,
 		return false, errTooManyFiles
 	}
 	return true, nil
-}
-
-// allHidden reports whether one delete or expiry has taken every row of a file, whoever wrote it.
-func allHidden(file *model.File) bool {
-	covers := func(span model.Span) bool { return span.Covers(file.Span) }
-	return slices.ContainsFunc(file.Expired, covers) || slices.ContainsFunc(file.PendingDeletes, func(d model.Delete) bool {
-		return len(d.Tags) == 0 && d.Striping.All() && covers(d.Span)
-	})
 }

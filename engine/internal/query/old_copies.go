@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -21,7 +22,7 @@ func (s *Snapshot) CheckWindowsKnown(ctx context.Context, table string) error {
 		return err
 	}
 	for file := range windows {
-		if !allHidden(&file) { // The mark outlasts a drop until its files have gone.
+		if !reading.AllHidden(&file) { // The mark outlasts a drop until its files have gone.
 			return model.RefuseOldCopy(table)
 		}
 	}

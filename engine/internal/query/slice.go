@@ -176,15 +176,8 @@ type hiddenHasher struct {
 
 // hash covers a file's index, its pending deletes and its expired spans.
 func (h *hiddenHasher) hash(file *model.File) uint64 {
-	if !reading.SameList(h.deletes, file.PendingDeletes) {
-		h.deletes, h.ofDeletes = file.PendingDeletes, 0
-		for _, d := range h.deletes {
-			var tags uint64
-			for name, value := range d.Tags {
-				tags += chain(0, [2]string{name, value})
-			}
-			h.ofDeletes = chain(chain(chain(h.ofDeletes, tags), d.Span), d.Striping)
-		}
+	if !reading.SameList(h.deletes, file.PendingDeletes) || file.Shared != nil { // A shared list's digest goes by the file's span.
+		h.deletes, h.ofDeletes = file.PendingDeletes, reading.DeletesDigest(file)
 	}
 	sum := chain(h.ofDeletes, file.Index)
 	for _, span := range file.Expired {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/engine/internal/planner"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -81,7 +82,7 @@ func (s *Snapshot) records(table string, span model.Span) []planner.Record {
 
 // rowsWithin returns the windows of a span in which a table's files may show a row.
 func (s *Snapshot) rowsWithin(ctx context.Context, t planner.Tier, span model.Span) (windows []model.Span, _ error) {
-	files, err := s.state.Files(ctx, model.Selection{Table: t.Table, Span: span})
+	files, err := s.state.Files(ctx, model.Selection{Table: t.Table, Span: span, Sharing: true})
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +93,7 @@ func (s *Snapshot) rowsWithin(ctx context.Context, t planner.Tier, span model.Sp
 				shown.Min = min(expired.Max, shown.Max) + 1
 			}
 		}
-		if shown.Min <= shown.Max && !allHidden(&file) && !slices.Contains(windows[max(len(windows)-1, 0):], shown) {
+		if shown.Min <= shown.Max && !reading.AllHidden(&file) && !slices.Contains(windows[max(len(windows)-1, 0):], shown) {
 			windows = append(windows, shown)
 		}
 	}

@@ -170,7 +170,7 @@ func (g *Group) findRuns(selection *Selection) {
 	if selection.Match != nil {
 		g.keepMatches(g.ctx, selection.Match)
 	}
-	hider := g.hider.in(&g.Vectors, g.Span)
+	hider := g.hider.in(&g.Vectors, g.Runs, g.Span)
 	if hider == nil && selection.Span.Covers(g.Span) {
 		return
 	}

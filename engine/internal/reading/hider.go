@@ -16,19 +16,31 @@ type Hider struct {
 
 	// everywhere holds the spans that are hidden in all series, apart and in order.
 	everywhere []model.Span
-	// byTag holds each delete that names a value under one such tag and value, and others the rest.
-	byTag  map[namedTag]map[string][]*model.Delete
+	// byTag holds each delete that names a value, and others the rest. Those of byTag from before the index from do not count.
+	byTag  tagIndex
+	from   uint64
 	others []*model.Delete
+	// digest is only set if byTag is shared.
+	digest uint64
 }
+
+// tagIndex holds deletes under one of the tags and values that each names.
+type tagIndex map[namedTag]map[string][]*model.Delete
 
 // namedTag is a tag, and the key under which some deletes have the hashes of its values, if they do.
 type namedTag struct{ name, key string }
 
 // For returns the hider of a file. That is h itself if the file shares its lists, as most in a listing do.
 func (h *Hider) For(file *model.File) *Hider {
-	switch {
+	switch shared, isShared := sharedHider(file); {
 	case len(file.PendingDeletes)+len(file.Expired) == 0:
 		return nil
+	case isShared && len(file.Expired) == 0:
+		return shared
+	case isShared:
+		both := *cmp.Or(shared, &Hider{})
+		both.everywhere = joined(slices.Concat(both.everywhere, file.Expired))
+		return &both
 	case h != nil && SameList(h.deletes, file.PendingDeletes) && slices.Equal(h.expired, file.Expired):
 		return h
 	}
@@ -40,50 +52,64 @@ func SameList(a, b []model.Delete) bool { return len(a) == len(b) && (len(a) == 
 
 // NewHider keeps the lists.
 func NewHider(deletes []model.Delete, expired []model.Span) *Hider {
-	h := &Hider{deletes: deletes, expired: expired, byTag: map[namedTag]map[string][]*model.Delete{}}
+	h := &Hider{deletes: deletes, expired: expired, byTag: tagIndex{}}
 	spans := slices.Clone(expired)
 	for i := range deletes {
 		switch d := &deletes[i]; {
-		case len(d.Tags) == 0 && d.Striping.All():
+		case takesAllSeries(d):
 			spans = append(spans, d.Span)
-		case !h.index(d):
+		case !h.byTag.add(d):
 			h.others = append(h.others, d)
 		}
 	}
-	slices.SortFunc(spans, func(a, b model.Span) int { return cmp.Compare(a.Min, b.Min) })
-	for _, span := range spans {
-		if last := len(h.everywhere) - 1; last >= 0 && h.everywhere[last].Overlaps(span) {
-			h.everywhere[last].Max = max(h.everywhere[last].Max, span.Max)
-		} else {
-			h.everywhere = append(h.everywhere, span)
-		}
-	}
+	h.everywhere = joined(spans)
 	return h
 }
 
-// index files a delete under whichever of its values has the fewest so far.
-func (h *Hider) index(d *model.Delete) (indexed bool) {
+func takesAllSeries(d *model.Delete) bool { return len(d.Tags) == 0 && d.Striping.All() }
+
+// joined writes over some spans, and returns their union in order.
+func joined(spans []model.Span) []model.Span {
+	slices.SortFunc(spans, func(a, b model.Span) int { return cmp.Compare(a.Min, b.Min) })
+	union := spans[:0]
+	for _, span := range spans {
+		if last := len(union) - 1; last >= 0 && union[last].Overlaps(span) {
+			union[last].Max = max(union[last].Max, span.Max)
+		} else {
+			union = append(union, span)
+		}
+	}
+	return union
+}
+
+// add files a delete under whichever of its values has the fewest so far. It reports false if that names none.
+func (x tagIndex) add(d *model.Delete) (added bool) {
 	var tag namedTag
 	var value string
 	for name, v := range d.Tags {
-		if t := (namedTag{name, d.TagKey}); v != "" && (!indexed || len(h.byTag[t][v]) < len(h.byTag[tag][value])) {
-			tag, value, indexed = t, v, true
+		if t := (namedTag{name, d.TagKey}); v != "" && (!added || len(x[t][v]) < len(x[tag][value])) {
+			tag, value, added = t, v, true
 		}
 	}
-	if indexed {
-		if h.byTag[tag] == nil {
-			h.byTag[tag] = map[string][]*model.Delete{}
+	if added {
+		if x[tag] == nil {
+			x[tag] = map[string][]*model.Delete{}
 		}
-		h.byTag[tag][value] = append(h.byTag[tag][value], d)
+		x[tag][value] = append(x[tag][value], d)
 	}
-	return indexed
+	return added
+}
+
+// counted returns those that count among the deletes of one value, which are in the order of the log if any does not.
+func (h *Hider) counted(deletes []*model.Delete) []*model.Delete {
+	return deletes[sort.Search(len(deletes), func(i int) bool { return deletes[i].Index >= h.from }):]
 }
 
 // Touches reports whether something hides a series at some time within a span.
 func (h *Hider) Touches(series points.Series, within model.Span) bool {
 	touches := func(d *model.Delete) bool { return applies(d, within, series.Tag) }
 	for named, byValue := range h.byTag {
-		if slices.ContainsFunc(byValue[model.HashTag(named.key, series.Tag(named.name))], touches) {
+		if slices.ContainsFunc(h.counted(byValue[model.HashTag(named.key, series.Tag(named.name))]), touches) {
 			return true
 		}
 	}
@@ -114,8 +140,8 @@ type tagDeletes struct {
 	deletes map[int32][]*model.Delete
 }
 
-// in returns nil if no part does.
-func (h *Hider) in(v *points.Vectors, span model.Span) *groupHider {
+// in returns nil if no part bears on some runs of the group.
+func (h *Hider) in(v *points.Vectors, runs []Run, span model.Span) *groupHider {
 	if h == nil {
 		return nil
 	}
@@ -126,14 +152,7 @@ func (h *Hider) in(v *points.Vectors, span model.Span) *groupHider {
 		}
 	}
 	for named, byValue := range h.byTag {
-		tag, _ := v.Tag(named.name)
-		t := tagDeletes{tag.Of, make([]bool, len(tag.Values)), map[int32][]*model.Delete{}}
-		for i, value := range tag.Values {
-			if deletes := byValue[model.HashTag(named.key, value)]; deletes != nil {
-				t.named[i], t.deletes[int32(i)] = true, deletes
-			}
-		}
-		if len(t.deletes) > 0 {
+		if t := h.naming(v, runs, named, byValue); len(t.deletes) > 0 {
 			g.tags = append(g.tags, t)
 		}
 	}
@@ -141,6 +160,34 @@ func (h *Hider) in(v *points.Vectors, span model.Span) *groupHider {
 		return nil
 	}
 	return g
+}
+
+// naming looks up each value of a tag that one of some runs has.
+func (h *Hider) naming(v *points.Vectors, runs []Run, named namedTag, byValue map[string][]*model.Delete) (t tagDeletes) {
+	tag, _ := v.Tag(named.name)
+	if len(tag.Values) == 0 {
+		return t
+	}
+	lookUp := func(entry int32) {
+		deletes := byValue[model.HashTag(named.key, tag.Values[entry])]
+		if deletes = h.counted(deletes); len(deletes) == 0 {
+			return
+		}
+		if t.deletes == nil {
+			t = tagDeletes{tag.Of, make([]bool, len(tag.Values)), map[int32][]*model.Delete{}}
+		}
+		t.named[entry], t.deletes[entry] = true, deletes
+	}
+	if len(runs) < len(tag.Values) {
+		for _, r := range runs {
+			lookUp(tag.Of[r.From])
+		}
+		return t
+	}
+	for entry := range int32(len(tag.Values)) {
+		lookUp(entry)
+	}
+	return t
 }
 
 // appendSpans adds those that are hidden in a row's series and overlap the given one.

@@ -48,7 +48,7 @@ func DrawUndone(seed uint64) History {
 func DrawHidden(seed uint64) History {
 	d := newDrawer(seed)
 	d.say("window %s", pick(d, "3s", "10s", "40s", "2h"))
-	d.moves = append(d.moves, d.delete, d.delete, func() { d.say("finalize") })
+	d.moves = append(d.moves, d.delete, d.delete, func() { d.say("finalize") }, func() { d.say("crowd raw") })
 	d.setUp()
 	d.draw(30 + d.IntN(60))
 	d.say("finalize")
@@ -91,6 +91,15 @@ func (p *player) setWindow(w words) error {
 	p.cluster.setWindow(w.time(0))
 	p.cluster.tick(0)
 	p.model.Veils = true
+	return nil
+}
+
+func (p *player) crowd(w words) error {
+	for range 40 {
+		if err := p.delete(words{w[0], "-1h", "1h", "turbine=none"}); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -34,6 +34,8 @@ var undoPlants = []struct {
 		edit{"state/tables/shields.go", "if d.Record.Shields && d.Span.Overlaps(span) {", "if false && d.Span.Overlaps(span) {"}},
 	{"an undo destroys a rollup whose points have expired", `has destroyed`, []string{"-run", "^TestUndosThatWouldDestroyRowsAreRefused$", "."},
 		edit{"state/tables/revoke.go", "for _, span := range sole {", "for _, span := range sole[:0] {"}},
+	{"a shared list of deletes hides the rows that came after one", `seed \d+: `, []string{"-run", "^TestOrdersThatTakeAWhileToBeFinal$", ".", "-seeds", "2000", "-failures", "1", "-shrink=false"},
+		edit{"../engine/internal/reading/shared.go", "from: x.deletes[part.from].Index}", "from: 0}"}},
 	{"fast clocks shorten the window", `it was final after`, byTheSimulator,
 		edit{"state/tables/revocable.go", "record.Due <= int64(age) &&", "record.At+record.Window <= env.Clock.Wall &&"}},
 }

@@ -55,7 +55,7 @@ func planExpiry(t *turn) {
 		return
 	}
 	e.goBy(t.view.Jobs().Keep(t.table), now)
-	for span := range t.view.Jobs().DueSpans(t.table, t.view, now) {
+	for span := range t.view.Jobs().DueSpans(t.table, t.view.ForPlanning(), now) {
 		if job := e.jobIn(span); job != nil {
 			job.rest += time.Duration(t.read-len(job.Drop)) * filePause
 			t.offer(job)

@@ -291,7 +291,7 @@ func StripeTagOf(work *tables.View, table string) string {
 
 func (s *Folds) worthFolding(view *state.View, table string, span model.Span) bool {
 	var files, bytes uint64
-	for file := range view.Files(model.Selection{Table: table, Span: span}) {
+	for file := range view.ForPlanning().Files(model.Selection{Table: table, Span: span}) {
 		if files, bytes = files+1, bytes+file.Bytes; s.folding.All || files >= foldFiles || bytes >= foldBytes {
 			return true
 		}
@@ -300,7 +300,7 @@ func (s *Folds) worthFolding(view *state.View, table string, span model.Span) bo
 }
 
 func hasFiles(view *state.View, table string, span model.Span) bool {
-	for range view.Files(model.Selection{Table: table, Span: span}) {
+	for range view.ForPlanning().Files(model.Selection{Table: table, Span: span}) {
 		return true
 	}
 	return false

@@ -63,8 +63,9 @@ func (t *turn) startPasses() {
 		return false
 	})
 	extent, _ := t.view.Catalog().Extent(t.name)
-	for at, d := range t.table.Deletes {
-		if d.Revocable || served[d.Index] {
+	for at, final := range t.table.FinalDeletes() {
+		d := *final
+		if served[d.Index] {
 			continue
 		}
 		served[d.Index] = true
@@ -103,7 +104,7 @@ func (p *pass) step(t *rewriteTurn) (room bool) {
 	next := *p
 	next.tallies, next.began, next.ended = slices.Clone(p.tallies), cmp.Or(p.began, t.view.Position().Index), true
 	job := t.newJob(p.span, p.tallies[0].delete)
-	for file := range t.counted(t.view.FilesAfter(model.Selection{Table: t.name, Span: p.span}, p.cursor)) {
+	for file := range t.counted(t.view.ForPlanning().FilesAfter(model.Selection{Table: t.name, Span: p.span}, p.cursor)) {
 		if next.read-p.read == stepFiles || !next.visit(t, job, file) {
 			next.ended = false
 			break

@@ -21,7 +21,10 @@ const (
 )
 
 func rewrites(t *tables.Table) bool {
-	return slices.ContainsFunc(t.Deletes, func(d tables.PendingDelete) bool { return !d.Revocable })
+	for range t.FinalDeletes() {
+		return true
+	}
+	return false
 }
 
 // rewriteTurn picks the files from which hidden rows are to be removed.

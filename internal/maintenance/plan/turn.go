@@ -32,7 +32,7 @@ type turn struct {
 }
 
 func (t *turn) files(table string, span model.Span) iter.Seq[model.File] {
-	return t.counted(t.view.Files(model.Selection{Table: table, Span: span}))
+	return t.counted(t.view.ForPlanning().Files(model.Selection{Table: table, Span: span}))
 }
 
 func (t *turn) counted(files iter.Seq[model.File]) iter.Seq[model.File] {

@@ -234,16 +234,11 @@ func PendingDeletes(work *tables.View, now time.Time) (pending []*api.Job) {
 	}
 	waited := func(d *logpb.RowDelete) time.Duration { return now.Sub(time.Unix(0, cmp.Or(d.FinalAt, d.At))) }
 	for t := range work.Tables() {
-		for _, d := range t.Deletes {
-			if !d.Revocable {
-				add(t.Name, d.Record, foreignFiles(d.Record), work.Idle(jobs.Delete, t.Name, waited(d.Record), now))
-			}
+		for _, d := range t.FinalDeletes() {
+			add(t.Name, d.Record, foreignFiles(d.Record), work.Idle(jobs.Delete, t.Name, waited(d.Record), now))
 		}
 	}
-	for _, erasure := range work.OpenErasures() {
-		if tables.IsRevocable(erasure.Delete) {
-			continue
-		}
+	for _, erasure := range work.FinalErasures() {
 		if table := work.WaitsFor(erasure); pendingPart(work, erasure, table) == nil {
 			obstacle := obstacleIn(work, erasure, table)
 			add(table, erasure.Delete, obstacle, idleBehind(work, table, obstacle != "", waited(erasure.Delete), now))

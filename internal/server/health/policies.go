@@ -31,8 +31,8 @@ func PoliciesOf(look service.Look, tables []*tables.Table, now time.Time) (polic
 func retentionOf(look service.Look, t *tables.Table, now time.Time) *api.Policy {
 	view, failure := look()
 	lagged := now.Add(-view.Clock().Lag()) // the lag is a problem of its own
-	late, heldBy := view.Jobs().RetentionLate(t, view, lagged)
-	awaits := view.Jobs().RetentionAwaits(t, view, lagged)
+	late, heldBy := view.Jobs().RetentionLate(t, view.ForPlanning(), lagged)
+	awaits := view.Jobs().RetentionAwaits(t, view.ForPlanning(), lagged)
 	if awaits > late {
 		late, heldBy = awaits, nil
 	}
@@ -53,7 +53,7 @@ func retentionOf(look service.Look, t *tables.Table, now time.Time) *api.Policy 
 func rollupOf(look service.Look, r *tables.Tier, now time.Time) *api.Policy {
 	view, failure := look()
 	work, counted := view.Jobs(), model.AllTime()
-	counted.Min = work.WholeFrom(r, view, view.Clock().Wall)
+	counted.Min = work.WholeFrom(r, view.ForPlanning(), view.Clock().Wall)
 	late := work.RollupLate(r, now)
 	policy := &api.Policy{
 		Kind: jobs.KindName(jobs.Rollup), Table: r.Source, Into: r.Into, Paused: r.Paused, Index: r.Index, Pattern: r.Pattern, Spec: r.Spec,

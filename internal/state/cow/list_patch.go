@@ -14,6 +14,9 @@ type record[M any] interface {
 
 // DiffList returns what makes a list of an earlier one. It encodes only the records that are new, if both are in order of key.
 func DiffList[M any, R record[M]](before, after []R, key func(R) uint64) *logpb.ListPatch {
+	if len(before) == len(after) && len(after) > 0 && &before[0] == &after[0] {
+		return KeepAll(len(after))
+	}
 	patch, next := &logpb.ListPatch{}, 0
 	var run *logpb.ListPatch_Piece
 	for _, r := range after {
@@ -33,8 +36,30 @@ func DiffList[M any, R record[M]](before, after []R, key func(R) uint64) *logpb.
 	return patch
 }
 
+// KeepAll returns the patch that leaves a list of some length as it is, which must not be zero.
+func KeepAll(length int) *logpb.ListPatch {
+	return &logpb.ListPatch{Pieces: []*logpb.ListPatch_Piece{{Count: uint32(length)}}}
+}
+
+// KeepsAll reports whether a patch is such a one.
+func KeepsAll(patch *logpb.ListPatch, length int) bool {
+	pieces := patch.GetPieces()
+	return len(pieces) == 1 && length > 0 && pieces[0].GetFrom() == 0 && int(pieces[0].GetCount()) == length
+}
+
 // PatchList undoes DiffList, and leaves the earlier list as it is.
-func PatchList[M any, R record[M]](before []R, patch *logpb.ListPatch) (after []R, _ error) {
+func PatchList[M any, R record[M]](before []R, patch *logpb.ListPatch) ([]R, error) {
+	return PatchListOf(before, patch, func(r R) R { return r })
+}
+
+// PatchListOf is PatchList for items that are made of the records.
+func PatchListOf[T, M any, R record[M]](before []T, patch *logpb.ListPatch, itemOf func(R) T) (after []T, _ error) {
+	if KeepsAll(patch, len(before)) {
+		return before, nil
+	}
+	if len(patch.GetPieces()) > 0 {
+		after = make([]T, 0, len(before)+len(patch.GetPieces()))
+	}
 	for _, piece := range patch.GetPieces() {
 		if uint64(piece.GetFrom())+uint64(piece.GetCount()) > uint64(len(before)) {
 			return nil, ErrMisfit
@@ -47,7 +72,7 @@ func PatchList[M any, R record[M]](before []R, patch *logpb.ListPatch) (after []
 		if err := proto.Unmarshal(piece.GetRecord(), r); err != nil {
 			return nil, err
 		}
-		after = append(after, r)
+		after = append(after, itemOf(r))
 	}
 	return after, nil
 }

@@ -368,11 +368,12 @@ type JobsPatch struct {
 	Queues []*QueuePatch `protobuf:"bytes,2,rep,name=queues,proto3" json:"queues,omitempty"`
 	Tables []*TablePatch `protobuf:"bytes,3,rep,name=tables,proto3" json:"tables,omitempty"`
 	Pruned []*TableList  `protobuf:"bytes,4,rep,name=pruned,proto3" json:"pruned,omitempty"`
-	// Both or neither, and only while an order is not final. The header then leaves those lists out, before and after.
-	Revocables    *ListPatch `protobuf:"bytes,490,opt,name=revocables,proto3" json:"revocables,omitempty"`
-	Erasures      *ListPatch `protobuf:"bytes,491,opt,name=erasures,proto3" json:"erasures,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// All or none, and only while an order is not final. The header then leaves those lists out, before and after.
+	Revocables     *ListPatch `protobuf:"bytes,490,opt,name=revocables,proto3" json:"revocables,omitempty"`
+	Erasures       *ListPatch `protobuf:"bytes,491,opt,name=erasures,proto3" json:"erasures,omitempty"`
+	HiddenErasures *ListPatch `protobuf:"bytes,492,opt,name=hidden_erasures,json=hiddenErasures,proto3" json:"hidden_erasures,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *JobsPatch) Reset() {
@@ -443,6 +444,13 @@ func (x *JobsPatch) GetRevocables() *ListPatch {
 func (x *JobsPatch) GetErasures() *ListPatch {
 	if x != nil {
 		return x.Erasures
+	}
+	return nil
+}
+
+func (x *JobsPatch) GetHiddenErasures() *ListPatch {
+	if x != nil {
+		return x.HiddenErasures
 	}
 	return nil
 }
@@ -586,7 +594,9 @@ type TablePatch struct {
 	Record    *Delta           `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
 	Timelines []*TimelinePatch `protobuf:"bytes,3,rep,name=timelines,proto3" json:"timelines,omitempty"`
 	// The receiver keeps nothing of its own table.
-	Replaces      bool `protobuf:"varint,4,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Replaces bool `protobuf:"varint,4,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// Only while an order is not final. The record then leaves out the pending deletes, before and after.
+	Deletes       *ListPatch `protobuf:"bytes,490,opt,name=deletes,proto3" json:"deletes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -647,6 +657,13 @@ func (x *TablePatch) GetReplaces() bool {
 		return x.Replaces
 	}
 	return false
+}
+
+func (x *TablePatch) GetDeletes() *ListPatch {
+	if x != nil {
+		return x.Deletes
+	}
+	return nil
 }
 
 type TimelinePatch struct {
@@ -984,7 +1001,7 @@ const file_keelson_log_v1_effects_proto_rawDesc = "" +
 	"\x05Delta\x12\x14\n" +
 	"\x05steps\x18\x01 \x03(\rR\x05steps\x12\x1a\n" +
 	"\bliterals\x18\x02 \x01(\fR\bliterals\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xc9\x02\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\x8e\x03\n" +
 	"\tJobsPatch\x12-\n" +
 	"\x06header\x18\x01 \x01(\v2\x15.keelson.log.v1.DeltaR\x06header\x122\n" +
 	"\x06queues\x18\x02 \x03(\v2\x1a.keelson.log.v1.QueuePatchR\x06queues\x122\n" +
@@ -993,7 +1010,8 @@ const file_keelson_log_v1_effects_proto_rawDesc = "" +
 	"\n" +
 	"revocables\x18\xea\x03 \x01(\v2\x19.keelson.log.v1.ListPatchR\n" +
 	"revocables\x126\n" +
-	"\berasures\x18\xeb\x03 \x01(\v2\x19.keelson.log.v1.ListPatchR\berasures\"\x8f\x01\n" +
+	"\berasures\x18\xeb\x03 \x01(\v2\x19.keelson.log.v1.ListPatchR\berasures\x12C\n" +
+	"\x0fhidden_erasures\x18\xec\x03 \x01(\v2\x19.keelson.log.v1.ListPatchR\x0ehiddenErasures\"\x8f\x01\n" +
 	"\tListPatch\x127\n" +
 	"\x06pieces\x18\x01 \x03(\v2\x1f.keelson.log.v1.ListPatch.PieceR\x06pieces\x1aI\n" +
 	"\x05Piece\x12\x12\n" +
@@ -1007,13 +1025,14 @@ const file_keelson_log_v1_effects_proto_rawDesc = "" +
 	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x18\n" +
 	"\arecords\x18\x04 \x03(\fR\arecords\x12\x1a\n" +
 	"\breplaces\x18\x05 \x01(\bR\breplaces\x12\x16\n" +
-	"\x06chunks\x18\x06 \x03(\fR\x06chunks\"\xa8\x01\n" +
+	"\x06chunks\x18\x06 \x03(\fR\x06chunks\"\xde\x01\n" +
 	"\n" +
 	"TablePatch\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x06record\x18\x02 \x01(\v2\x15.keelson.log.v1.DeltaR\x06record\x12;\n" +
 	"\ttimelines\x18\x03 \x03(\v2\x1d.keelson.log.v1.TimelinePatchR\ttimelines\x12\x1a\n" +
-	"\breplaces\x18\x04 \x01(\bR\breplaces\"x\n" +
+	"\breplaces\x18\x04 \x01(\bR\breplaces\x124\n" +
+	"\adeletes\x18\xea\x03 \x01(\v2\x19.keelson.log.v1.ListPatchR\adeletes\"x\n" +
 	"\rTimelinePatch\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\rR\x05place\x12&\n" +
 	"\x03cut\x18\x02 \x03(\v2\x14.keelson.log.v1.SpanR\x03cut\x12)\n" +
@@ -1072,18 +1091,20 @@ var file_keelson_log_v1_effects_proto_depIdxs = []int32{
 	9,  // 14: keelson.log.v1.JobsPatch.pruned:type_name -> keelson.log.v1.TableList
 	5,  // 15: keelson.log.v1.JobsPatch.revocables:type_name -> keelson.log.v1.ListPatch
 	5,  // 16: keelson.log.v1.JobsPatch.erasures:type_name -> keelson.log.v1.ListPatch
-	12, // 17: keelson.log.v1.ListPatch.pieces:type_name -> keelson.log.v1.ListPatch.Piece
-	3,  // 18: keelson.log.v1.TablePatch.record:type_name -> keelson.log.v1.Delta
-	8,  // 19: keelson.log.v1.TablePatch.timelines:type_name -> keelson.log.v1.TimelinePatch
-	13, // 20: keelson.log.v1.TimelinePatch.cut:type_name -> keelson.log.v1.Span
-	16, // 21: keelson.log.v1.TimelinePatch.put:type_name -> keelson.log.v1.Stretch
-	14, // 22: keelson.log.v1.Hidden.Output.deletes:type_name -> keelson.log.v1.RowDelete
-	13, // 23: keelson.log.v1.Hidden.Output.expired:type_name -> keelson.log.v1.Span
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	5,  // 17: keelson.log.v1.JobsPatch.hidden_erasures:type_name -> keelson.log.v1.ListPatch
+	12, // 18: keelson.log.v1.ListPatch.pieces:type_name -> keelson.log.v1.ListPatch.Piece
+	3,  // 19: keelson.log.v1.TablePatch.record:type_name -> keelson.log.v1.Delta
+	8,  // 20: keelson.log.v1.TablePatch.timelines:type_name -> keelson.log.v1.TimelinePatch
+	5,  // 21: keelson.log.v1.TablePatch.deletes:type_name -> keelson.log.v1.ListPatch
+	13, // 22: keelson.log.v1.TimelinePatch.cut:type_name -> keelson.log.v1.Span
+	16, // 23: keelson.log.v1.TimelinePatch.put:type_name -> keelson.log.v1.Stretch
+	14, // 24: keelson.log.v1.Hidden.Output.deletes:type_name -> keelson.log.v1.RowDelete
+	13, // 25: keelson.log.v1.Hidden.Output.expired:type_name -> keelson.log.v1.Span
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_effects_proto_init() }

@@ -3252,9 +3252,11 @@ type JobsState struct {
 	Unanswered []uint64   `protobuf:"fixed64,250,rep,packed,name=unanswered,proto3" json:"unanswered,omitempty"`
 	Standbys   []*Standby `protobuf:"bytes,600,rep,name=standbys,proto3" json:"standbys,omitempty"`
 	// From level 7, in the order of the log.
-	Revocables    []*Revocable `protobuf:"bytes,490,rep,name=revocables,proto3" json:"revocables,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Revocables []*Revocable `protobuf:"bytes,490,rep,name=revocables,proto3" json:"revocables,omitempty"`
+	// The erasures of those. They join the others when they are final.
+	HiddenErasures []*Erasure `protobuf:"bytes,491,rep,name=hidden_erasures,json=hiddenErasures,proto3" json:"hidden_erasures,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *JobsState) Reset() {
@@ -3493,6 +3495,13 @@ func (x *JobsState) GetStandbys() []*Standby {
 func (x *JobsState) GetRevocables() []*Revocable {
 	if x != nil {
 		return x.Revocables
+	}
+	return nil
+}
+
+func (x *JobsState) GetHiddenErasures() []*Erasure {
+	if x != nil {
+		return x.HiddenErasures
 	}
 	return nil
 }
@@ -6624,8 +6633,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\bset_back\x18- \x01(\x04R\asetBack\x1a>\n" +
 	"\x04Pass\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x03R\ahorizon\x12\x1c\n" +
-	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\"\xfb\n" +
-	"\n" +
+	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\"\xbe\v\n" +
 	"\tJobsState\x122\n" +
 	"\x06tables\x18\x01 \x03(\v2\x1a.keelson.log.v1.TableStateR\x06tables\x12'\n" +
 	"\x04open\x18\x02 \x03(\v2\x13.keelson.log.v1.JobR\x04open\x123\n" +
@@ -6662,7 +6670,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\bstandbys\x18\xd8\x04 \x03(\v2\x17.keelson.log.v1.StandbyR\bstandbys\x12:\n" +
 	"\n" +
 	"revocables\x18\xea\x03 \x03(\v2\x19.keelson.log.v1.RevocableR\n" +
-	"revocables\x1a/\n" +
+	"revocables\x12A\n" +
+	"\x0fhidden_erasures\x18\xeb\x03 \x03(\v2\x17.keelson.log.v1.ErasureR\x0ehiddenErasures\x1a/\n" +
 	"\x05Queue\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03endB\x0f\n" +
@@ -6994,66 +7003,67 @@ var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	65,  // 72: keelson.log.v1.JobsState.revocations:type_name -> keelson.log.v1.Revocation
 	61,  // 73: keelson.log.v1.JobsState.standbys:type_name -> keelson.log.v1.Standby
 	6,   // 74: keelson.log.v1.JobsState.revocables:type_name -> keelson.log.v1.Revocable
-	25,  // 75: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
-	9,   // 76: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
-	11,  // 77: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
-	30,  // 78: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
-	29,  // 79: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
-	30,  // 80: keelson.log.v1.TableRecord.gone:type_name -> keelson.log.v1.Stretch
-	30,  // 81: keelson.log.v1.TableRecord.unchecked:type_name -> keelson.log.v1.Stretch
-	30,  // 82: keelson.log.v1.TableRecord.untouched:type_name -> keelson.log.v1.Stretch
-	28,  // 83: keelson.log.v1.TableRecord.reserved:type_name -> keelson.log.v1.Reservation
-	26,  // 84: keelson.log.v1.TableRecord.schema:type_name -> keelson.log.v1.TableSchema
-	30,  // 85: keelson.log.v1.TableRecord.removals:type_name -> keelson.log.v1.Stretch
-	30,  // 86: keelson.log.v1.TableRecord.texts_unknown:type_name -> keelson.log.v1.Stretch
-	30,  // 87: keelson.log.v1.TableRecord.veiled:type_name -> keelson.log.v1.Stretch
-	7,   // 88: keelson.log.v1.TableSchema.undescribed:type_name -> keelson.log.v1.Span
-	11,  // 89: keelson.log.v1.StandingDelete.delete:type_name -> keelson.log.v1.RowDelete
-	30,  // 90: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
-	9,   // 91: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
-	30,  // 92: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
-	30,  // 93: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
-	30,  // 94: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
-	30,  // 95: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
-	30,  // 96: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
-	30,  // 97: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
-	30,  // 98: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
-	30,  // 99: keelson.log.v1.RollupRecord.surplus:type_name -> keelson.log.v1.Stretch
-	30,  // 100: keelson.log.v1.RollupRecord.dropped:type_name -> keelson.log.v1.Stretch
-	11,  // 101: keelson.log.v1.RollupRecord.surplus_of:type_name -> keelson.log.v1.RowDelete
-	30,  // 102: keelson.log.v1.RollupRecord.thinned:type_name -> keelson.log.v1.Stretch
-	8,   // 103: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
-	9,   // 104: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
-	9,   // 105: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
-	11,  // 106: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
-	30,  // 107: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
-	30,  // 108: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
-	30,  // 109: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
-	52,  // 110: keelson.log.v1.UndoStep.freeze:type_name -> keelson.log.v1.UndoStep.Freeze
-	53,  // 111: keelson.log.v1.UndoStep.stage:type_name -> keelson.log.v1.UndoStep.Stage
-	54,  // 112: keelson.log.v1.UndoStep.switch:type_name -> keelson.log.v1.UndoStep.Switch
-	51,  // 113: keelson.log.v1.UndoStep.extend:type_name -> keelson.log.v1.UndoStep.Extend
-	3,   // 114: keelson.log.v1.PendingUndo.phase:type_name -> keelson.log.v1.PendingUndo.Phase
-	55,  // 115: keelson.log.v1.Undone.tables:type_name -> keelson.log.v1.Undone.Table
-	57,  // 116: keelson.log.v1.Undone.overtaken:type_name -> keelson.log.v1.Undone.Write
-	66,  // 117: keelson.log.v1.JobsCommand.Note.originals:type_name -> keelson.log.v1.OriginalsCheck
-	16,  // 118: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
-	7,   // 119: keelson.log.v1.DeleteRecord.Rollup.kept:type_name -> keelson.log.v1.Span
-	8,   // 120: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
-	25,  // 121: keelson.log.v1.UndoStep.Switch.tables:type_name -> keelson.log.v1.TableRecord
-	12,  // 122: keelson.log.v1.UndoStep.Switch.erasures:type_name -> keelson.log.v1.Erasure
-	27,  // 123: keelson.log.v1.UndoStep.Switch.standing:type_name -> keelson.log.v1.StandingDelete
-	5,   // 124: keelson.log.v1.UndoStep.Switch.order:type_name -> keelson.log.v1.Order
-	56,  // 125: keelson.log.v1.Undone.Table.returned:type_name -> keelson.log.v1.Undone.Files
-	56,  // 126: keelson.log.v1.Undone.Table.withdrawn:type_name -> keelson.log.v1.Undone.Files
-	56,  // 127: keelson.log.v1.Undone.Table.uncovered:type_name -> keelson.log.v1.Undone.Files
-	56,  // 128: keelson.log.v1.Undone.Table.expiring:type_name -> keelson.log.v1.Undone.Files
-	7,   // 129: keelson.log.v1.Undone.Write.span:type_name -> keelson.log.v1.Span
-	130, // [130:130] is the sub-list for method output_type
-	130, // [130:130] is the sub-list for method input_type
-	130, // [130:130] is the sub-list for extension type_name
-	130, // [130:130] is the sub-list for extension extendee
-	0,   // [0:130] is the sub-list for field type_name
+	12,  // 75: keelson.log.v1.JobsState.hidden_erasures:type_name -> keelson.log.v1.Erasure
+	25,  // 76: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
+	9,   // 77: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
+	11,  // 78: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
+	30,  // 79: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
+	29,  // 80: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
+	30,  // 81: keelson.log.v1.TableRecord.gone:type_name -> keelson.log.v1.Stretch
+	30,  // 82: keelson.log.v1.TableRecord.unchecked:type_name -> keelson.log.v1.Stretch
+	30,  // 83: keelson.log.v1.TableRecord.untouched:type_name -> keelson.log.v1.Stretch
+	28,  // 84: keelson.log.v1.TableRecord.reserved:type_name -> keelson.log.v1.Reservation
+	26,  // 85: keelson.log.v1.TableRecord.schema:type_name -> keelson.log.v1.TableSchema
+	30,  // 86: keelson.log.v1.TableRecord.removals:type_name -> keelson.log.v1.Stretch
+	30,  // 87: keelson.log.v1.TableRecord.texts_unknown:type_name -> keelson.log.v1.Stretch
+	30,  // 88: keelson.log.v1.TableRecord.veiled:type_name -> keelson.log.v1.Stretch
+	7,   // 89: keelson.log.v1.TableSchema.undescribed:type_name -> keelson.log.v1.Span
+	11,  // 90: keelson.log.v1.StandingDelete.delete:type_name -> keelson.log.v1.RowDelete
+	30,  // 91: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
+	9,   // 92: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
+	30,  // 93: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
+	30,  // 94: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
+	30,  // 95: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
+	30,  // 96: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
+	30,  // 97: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
+	30,  // 98: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
+	30,  // 99: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
+	30,  // 100: keelson.log.v1.RollupRecord.surplus:type_name -> keelson.log.v1.Stretch
+	30,  // 101: keelson.log.v1.RollupRecord.dropped:type_name -> keelson.log.v1.Stretch
+	11,  // 102: keelson.log.v1.RollupRecord.surplus_of:type_name -> keelson.log.v1.RowDelete
+	30,  // 103: keelson.log.v1.RollupRecord.thinned:type_name -> keelson.log.v1.Stretch
+	8,   // 104: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
+	9,   // 105: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
+	9,   // 106: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
+	11,  // 107: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
+	30,  // 108: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
+	30,  // 109: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
+	30,  // 110: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
+	52,  // 111: keelson.log.v1.UndoStep.freeze:type_name -> keelson.log.v1.UndoStep.Freeze
+	53,  // 112: keelson.log.v1.UndoStep.stage:type_name -> keelson.log.v1.UndoStep.Stage
+	54,  // 113: keelson.log.v1.UndoStep.switch:type_name -> keelson.log.v1.UndoStep.Switch
+	51,  // 114: keelson.log.v1.UndoStep.extend:type_name -> keelson.log.v1.UndoStep.Extend
+	3,   // 115: keelson.log.v1.PendingUndo.phase:type_name -> keelson.log.v1.PendingUndo.Phase
+	55,  // 116: keelson.log.v1.Undone.tables:type_name -> keelson.log.v1.Undone.Table
+	57,  // 117: keelson.log.v1.Undone.overtaken:type_name -> keelson.log.v1.Undone.Write
+	66,  // 118: keelson.log.v1.JobsCommand.Note.originals:type_name -> keelson.log.v1.OriginalsCheck
+	16,  // 119: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
+	7,   // 120: keelson.log.v1.DeleteRecord.Rollup.kept:type_name -> keelson.log.v1.Span
+	8,   // 121: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
+	25,  // 122: keelson.log.v1.UndoStep.Switch.tables:type_name -> keelson.log.v1.TableRecord
+	12,  // 123: keelson.log.v1.UndoStep.Switch.erasures:type_name -> keelson.log.v1.Erasure
+	27,  // 124: keelson.log.v1.UndoStep.Switch.standing:type_name -> keelson.log.v1.StandingDelete
+	5,   // 125: keelson.log.v1.UndoStep.Switch.order:type_name -> keelson.log.v1.Order
+	56,  // 126: keelson.log.v1.Undone.Table.returned:type_name -> keelson.log.v1.Undone.Files
+	56,  // 127: keelson.log.v1.Undone.Table.withdrawn:type_name -> keelson.log.v1.Undone.Files
+	56,  // 128: keelson.log.v1.Undone.Table.uncovered:type_name -> keelson.log.v1.Undone.Files
+	56,  // 129: keelson.log.v1.Undone.Table.expiring:type_name -> keelson.log.v1.Undone.Files
+	7,   // 130: keelson.log.v1.Undone.Write.span:type_name -> keelson.log.v1.Span
+	131, // [131:131] is the sub-list for method output_type
+	131, // [131:131] is the sub-list for method input_type
+	131, // [131:131] is the sub-list for extension type_name
+	131, // [131:131] is the sub-list for extension extendee
+	0,   // [0:131] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_jobs_proto_init() }

@@ -50,7 +50,7 @@ func refuseRowsInCopy(table string) error {
 // to make their windows again.
 func (v *View) UnremadeDeletes(table string, span model.Span, files jobs.Lister) (indexes []uint64) {
 	r := v.Table(table).Rollup
-	for _, erasure := range v.erasures {
+	for _, erasure := range v.OpenErasures() {
 		if r == nil || garbage.PartOf(erasure, table) < 0 {
 			continue
 		}

@@ -325,7 +325,7 @@ func (v *View) checkRoomToErase(reaches []Reach, revocable bool) error {
 	if revocable {
 		return v.checkRoomToHide(reaches)
 	}
-	if len(v.erasures) >= MaxErasures && v.finalErasures() >= MaxErasures {
+	if len(v.erasures) >= MaxErasures {
 		return model.Refuse(model.Overloaded, "%d deletes have not finished, which is the limit", MaxErasures)
 	}
 	for _, reach := range reaches {
@@ -363,7 +363,8 @@ func (s *State) erase(erasure *logpb.Erasure, reaches []Reach, env jobs.Env) {
 		erasure.Parts = append(erasure.Parts, &logpb.Erasure_Part{Table: reach.Table, Remade: len(reach.Remade) > 0, Kept: len(reach.Kept) > 0})
 	}
 	s.markThinned(erasure.Table)
-	s.erasures = append(slices.Clip(s.erasures), erasure)
+	list := s.listOf(erasure)
+	*list = append(*list, erasure) // No view sees past its own end.
 	s.finishErasures(erasure.Table, env)
 }
 

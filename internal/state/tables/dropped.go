@@ -19,8 +19,8 @@ import (
 // along as if it were still there. It reports false if that cannot be done exactly.
 func (s *State) reachDropped(guard *logpb.Revocable, order *logpb.Order, reaches []Reach, env jobs.Env) bool {
 	reach, ok := s.planOnDropped(guard, order, reaches, env.Catalog)
-	last := len(s.erasures) - 1
-	if !ok || last < 0 || s.erasures[last].Delete.Index != env.At.Index {
+	erasure := proto.CloneOf(s.openErasure(env.At.Index))
+	if !ok || erasure == nil {
 		return false
 	}
 	part := &logpb.Erasure_Part{Table: guard.Table, Remade: len(reach.Remade) > 0}
@@ -35,9 +35,8 @@ func (s *State) reachDropped(guard *logpb.Revocable, order *logpb.Order, reaches
 		record.Written(change, func(model.Span) windows.Joining { return windows.Apart })
 		record.Store(before)
 	}
-	erasure := proto.CloneOf(s.erasures[last])
 	erasure.Parts = append(erasure.Parts, part)
-	s.erasures = append(slices.Clone(s.erasures[:last]), erasure)
+	s.replaceErasure(erasure)
 	if order.Revocable {
 		record := s.amend(env.At.Index)
 		record.Tables = append(record.Tables, guard.Table)

@@ -20,7 +20,7 @@ import (
 // first. A delete has finished once no live file of any table holds or counts its rows.
 func (v *View) Erasures() iter.Seq[*logpb.Erasure] {
 	return func(yield func(*logpb.Erasure) bool) {
-		for _, erasure := range slices.Backward(v.erasures) {
+		for erasure := range v.openBackward() {
 			if !yield(erasure) {
 				return
 			}
@@ -29,19 +29,70 @@ func (v *View) Erasures() iter.Seq[*logpb.Erasure] {
 	}
 }
 
-// OpenErasures returns the deletes that have not finished, oldest first. The caller must not change them.
-func (v *View) OpenErasures() []*logpb.Erasure { return v.erasures }
+// openBackward yields the deletes that have not finished, newest first.
+func (v *View) openBackward() iter.Seq[*logpb.Erasure] {
+	return func(yield func(*logpb.Erasure) bool) {
+		for final, hidden := v.erasures, v.hiddenErasures; len(final)+len(hidden) > 0; {
+			next := &final
+			if len(final) == 0 || len(hidden) > 0 && indexOfErasure(hidden[len(hidden)-1]) > indexOfErasure(final[len(final)-1]) {
+				next = &hidden
+			}
+			last := len(*next) - 1
+			if !yield((*next)[last]) {
+				return
+			}
+			*next = (*next)[:last]
+		}
+	}
+}
 
-// amendErasures changes one table's part in the open erasures that match.
-func (s *State) amendErasures(table string, match func(*logpb.Erasure) bool, amend func(*logpb.Erasure_Part)) {
-	s.erasures = slices.Clone(s.erasures)
-	for i, erasure := range s.erasures {
+func indexOfErasure(erasure *logpb.Erasure) uint64 { return erasure.Delete.GetIndex() }
+
+// OpenErasures returns the deletes that have not finished, oldest first. The caller must not change them.
+func (v *View) OpenErasures() []*logpb.Erasure {
+	open := slices.Collect(v.openBackward())
+	slices.Reverse(open)
+	return open
+}
+
+// FinalErasures is OpenErasures without those that can be undone, of which there may be a great many.
+func (v *View) FinalErasures() []*logpb.Erasure { return v.erasures }
+
+// openErasure returns nil unless the delete at an index is one.
+func (v *View) openErasure(index uint64) *logpb.Erasure {
+	for _, list := range [][]*logpb.Erasure{v.erasures, v.hiddenErasures} {
+		if place, found := placeIn(list, index, indexOfErasure); found {
+			return list[place]
+		}
+	}
+	return nil
+}
+
+func (s *State) listOf(erasure *logpb.Erasure) *[]*logpb.Erasure {
+	if IsRevocable(erasure.Delete) {
+		return &s.hiddenErasures
+	}
+	return &s.erasures
+}
+
+// replaceErasure takes a changed copy of an open one.
+func (s *State) replaceErasure(erasure *logpb.Erasure) {
+	list := s.listOf(erasure)
+	place, _ := placeIn(*list, erasure.Delete.Index, indexOfErasure)
+	*list = slices.Clone(*list)
+	(*list)[place] = erasure
+}
+
+// amendErasures changes one table's part in those of a list of open erasures that match.
+func amendErasures(list *[]*logpb.Erasure, table string, match func(*logpb.Erasure) bool, amend func(*logpb.Erasure_Part)) {
+	*list = slices.Clone(*list)
+	for i, erasure := range *list {
 		if !match(erasure) {
 			continue
 		}
 		if part := garbage.PartOf(erasure, table); part >= 0 {
-			s.erasures[i] = proto.CloneOf(erasure)
-			amend(s.erasures[i].Parts[part])
+			(*list)[i] = proto.CloneOf(erasure)
+			amend((*list)[i].Parts[part])
 		}
 	}
 }
@@ -57,6 +108,10 @@ func (s *State) reopenErasures(erasures ...*logpb.Erasure) {
 	if s.level >= level.Six {
 		s.garbage.ForgetFinish(erasures)
 	}
+	s.addFinal(erasures)
+}
+
+func (s *State) addFinal(erasures []*logpb.Erasure) {
 	s.erasures = slices.Concat(s.erasures, erasures)
 	slices.SortStableFunc(s.erasures, func(a, b *logpb.Erasure) int { return cmp.Compare(a.Delete.Index, b.Delete.Index) })
 }
@@ -76,12 +131,14 @@ func (s *State) rowsUntil(table string, span model.Span, env jobs.Env) int64 {
 // noteOvertaken extends that bound to the files which were added after a delete, and are subject to it.
 func (s *State) noteOvertaken(add []model.File) {
 	for _, file := range add {
-		for i := len(s.erasures) - 1; file.AsOf != 0 && i >= 0 && s.erasures[i].Delete.Index > file.AsOf; i-- {
-			erasure := s.erasures[i]
+		for erasure := range s.openBackward() {
+			if file.AsOf == 0 || erasure.Delete.Index <= file.AsOf {
+				break
+			}
 			if erasure.Table == file.Table && spans.Of(erasure.Delete).Overlaps(file.Span) && erasure.RowsUntil != 0 && erasure.RowsUntil < file.Span.Max {
-				s.erasures = slices.Clone(s.erasures)
-				s.erasures[i] = proto.CloneOf(erasure)
-				s.erasures[i].RowsUntil = file.Span.Max
+				erasure = proto.CloneOf(erasure)
+				erasure.RowsUntil = file.Span.Max
+				s.replaceErasure(erasure)
 			}
 		}
 	}
@@ -91,7 +148,9 @@ func (s *State) noteOvertaken(add []model.File) {
 // rollups above are made from them, and so count those rows too.
 func (s *State) keepErased(table string, span model.Span, env jobs.Env) {
 	for _, r := range slices.AppendSeq([]*Tier{s.Table(table).Rollup}, s.above(table)) {
-		s.amendErasures(r.Into, func(e *logpb.Erasure) bool { return reachOf(e).Overlaps(span) }, func(part *logpb.Erasure_Part) { part.Kept = true })
+		for _, list := range []*[]*logpb.Erasure{&s.erasures, &s.hiddenErasures} {
+			amendErasures(list, r.Into, func(e *logpb.Erasure) bool { return reachOf(e).Overlaps(span) }, func(part *logpb.Erasure_Part) { part.Kept = true })
+		}
 	}
 	s.finishErasures(table, env)
 }
@@ -102,7 +161,7 @@ func (s *State) finishErasures(table string, env jobs.Env) {
 		return
 	}
 	s.erasures = cow.Without(s.erasures, func(erasure *logpb.Erasure) bool {
-		if IsRevocable(erasure.Delete) || garbage.PartOf(erasure, table) < 0 || s.WaitsFor(erasure) != "" {
+		if garbage.PartOf(erasure, table) < 0 || s.WaitsFor(erasure) != "" {
 			return false
 		}
 		s.garbage.FinishErasure(erasure, env)

@@ -20,19 +20,21 @@ type Generation struct {
 // Generation returns that of a file of the table.
 func (h *hiding) Generation(f *model.File) Generation { return h.generationAt(f, notFinal-1) }
 
+// KeepsRowsIn reports whether a job that copies a file of the table must keep rows that are hidden in it.
+func (h *hiding) KeepsRowsIn(f *model.File) bool { return h.Generation(f).ceiling != notFinal }
+
 // generationAt is Generation for a job that has read at an index.
 func (h *hiding) generationAt(f *model.File, read uint64) Generation {
 	g := Generation{ceiling: notFinal}
-	later := h.deletesAfter(f.Seen())
-	for i := range later {
-		if later[i].isKeptAt(read) && later[i].Touches(f) {
-			g.ceiling = later[i].Index
+	for d := range h.laterWithin(f.Seen(), f.Span) {
+		if d.isKeptAt(read) && d.Touches(f) {
+			g.ceiling = d.Index
 			break
 		}
 	}
-	for i := len(h.Deletes) - len(later) - 1; i >= 0; i-- {
-		if h.Deletes[i].isKeptAt(read) && h.Deletes[i].mayMatch(f) {
-			g.floor = h.Deletes[i].Index
+	for d := range h.earlierWithin(f.Seen(), f.Span) {
+		if d.isKeptAt(read) && d.mayMatch(f) {
+			g.floor = d.Index
 			break
 		}
 	}
@@ -70,24 +72,14 @@ func (g Generation) date(f *model.File, read uint64) {
 	}
 }
 
-// KeepRevocable leaves an annotated file with only the deletes that a job may apply.
-func KeepRevocable(f *model.File) {
-	isRevocable := func(d model.Delete) bool { return d.Revocable }
-	if slices.ContainsFunc(f.PendingDeletes, isRevocable) {
-		f.PendingDeletes = slices.DeleteFunc(slices.Clone(f.PendingDeletes), isRevocable)
+// AnnotateApplied is Annotate with only the deletes that a job which read at an index has applied.
+func (h *hiding) AnnotateApplied(f *model.File, read uint64) {
+	f.PendingDeletes, f.Expired = nil, h.expiredOf(f)
+	for _, d := range h.unusualAfter(f.Seen()) {
+		if FinalIndex(d.Record) <= read && d.Touches(f) {
+			f.PendingDeletes = append(f.PendingDeletes, d.Delete)
+		}
 	}
-}
-
-// AppliedAt returns those of a file's pending deletes that a job which read at an index has applied.
-func (h *hiding) AppliedAt(read uint64, pending []model.Delete) []model.Delete {
-	isKept := func(d model.Delete) bool { return FinalIndex(h.deletesAt(d.Index)[0].Record) > read }
-	switch first := slices.IndexFunc(pending, isKept); {
-	case first < 0:
-		return pending
-	case pending[first].Index > read: // and so are all that follow
-		return pending[:first:first]
-	}
-	return slices.DeleteFunc(slices.Clone(pending), isKept)
 }
 
 // carryMerged dates the outputs of a merge.

@@ -16,8 +16,9 @@ import (
 // file that has not seen its index. A job's output has seen only the state that the job read, so a job
 // can always land: whatever came later stays pending on its output.
 type hiding struct {
-	// Deletes are pending, in the order of the log.
+	// Deletes are pending, in the order of the log. setDeletes gives them their index.
 	Deletes []PendingDelete
+	index   *deleteIndex
 	// expired holds the spans that retention has taken, with the index at which it last did.
 	expired spans.Timeline
 }
@@ -50,8 +51,13 @@ func Preview(record *logpb.RowDelete) PendingDelete {
 
 // Touches reports whether the delete may hide rows of a file of its table.
 func (d *PendingDelete) Touches(f *model.File) bool {
-	return f.Seen() < d.Index && d.mayMatch(f) && f.Seen() >= d.Record.After && f.Cleaned < cmp.Or(d.Record.FinalIndex, d.Index) &&
-		!slices.ContainsFunc(d.Record.Spared, func(id []byte) bool { return string(id) == string(f.ID[:]) })
+	return f.Seen() < d.Index && d.mayMatch(f) && !d.exempts(f)
+}
+
+// exempts reports whether the delete leaves rows that it matches in a file from before it.
+func (d *PendingDelete) exempts(f *model.File) bool {
+	return d.Shard != nil && *d.Shard != f.Shard || f.Seen() < d.Record.After || f.Cleaned >= cmp.Or(d.Record.FinalIndex, d.Index) ||
+		slices.ContainsFunc(d.Record.Spared, func(id []byte) bool { return string(id) == string(f.ID[:]) })
 }
 
 // mayMatch is Touches, whenever the file was written.
@@ -78,13 +84,15 @@ func (h *hiding) Annotate(f *model.File) { h.AnnotateIn(nil, f) }
 // AnnotateIn is Annotate with the list of deletes written over room, so that a listing need not make one for each file.
 func (h *hiding) AnnotateIn(room []model.Delete, f *model.File) {
 	f.PendingDeletes, f.Expired = room[:0], h.expiredOf(f)
-	deletes := h.deletesAfter(f.Seen())
-	for i := range deletes {
-		if deletes[i].Touches(f) {
-			f.PendingDeletes = append(f.PendingDeletes, deletes[i].Delete)
+	for d := range h.laterWithin(f.Seen(), f.Span) {
+		if d.Touches(f) {
+			f.PendingDeletes = append(f.PendingDeletes, d.Delete)
 		}
 	}
 }
+
+// AnnotateFinal is Annotate with only the deletes that a job may apply.
+func (h *hiding) AnnotateFinal(f *model.File) { h.AnnotateApplied(f, notFinal-1) }
 
 // MayHide reports false only if Annotate would find nothing. It goes by a file's span, Index and AsOf alone.
 func (h *hiding) MayHide(f *model.File) bool {
@@ -102,18 +110,6 @@ func (h *hiding) expiredOf(f *model.File) (parts []model.Span) {
 	return parts
 }
 
-// HiddenSpan returns a span outside of which nothing is hidden, and whether anything is.
-func (h *hiding) HiddenSpan() (model.Span, bool) {
-	hull := spans.Nowhere
-	for i := range h.Deletes {
-		hull = spans.Hull(hull, h.Deletes[i].Span)
-	}
-	for span := range h.expired.Spans(model.AllTime()) {
-		hull = spans.Hull(hull, span)
-	}
-	return hull, hull != spans.Nowhere
-}
-
 // HidesAll reports whether a file of the table can be dropped unread.
 func (h *hiding) HidesAll(f *model.File) bool { return h.hides(f, f.Span) }
 
@@ -126,10 +122,9 @@ func (h *hiding) hides(f *model.File, part model.Span) bool {
 }
 
 func (h *hiding) covering(f *model.File, part model.Span) *PendingDelete {
-	deletes := h.deletesAfter(f.Seen())
-	for i := range deletes {
-		if !deletes[i].Revocable && deletes[i].covers(f, part) {
-			return &deletes[i]
+	for _, d := range h.unusualAfter(f.Seen()) {
+		if !d.Revocable && d.covers(f, part) {
+			return d
 		}
 	}
 	return nil
@@ -140,12 +135,7 @@ func (h *hiding) checkNamed(files []model.File) error {
 	if len(h.Deletes) == 0 {
 		return nil
 	}
-	var near []*PendingDelete
-	for i, span := 0, jobs.HullOf(files); i < len(h.Deletes); i++ {
-		if h.Deletes[i].Span.Overlaps(span) {
-			near = append(near, &h.Deletes[i])
-		}
-	}
+	near := slices.Collect(h.laterWithin(0, jobs.HullOf(files)))
 	for i := range files {
 		file, next := &files[i], 0
 		for _, d := range near {
@@ -277,6 +267,6 @@ func stamp(d *logpb.RowDelete, env jobs.Env) {
 func (s *State) hide(table string, d *logpb.RowDelete, env jobs.Env) {
 	stamp(d, env)
 	t := s.edit(table)
-	t.Deletes = append(slices.Clip(t.Deletes), pendingDelete(d))
+	t.setDeletes(append(t.Deletes, pendingDelete(d))) // No view sees past its own end.
 	s.noteDelete(table, &t.Deletes[len(t.Deletes)-1])
 }

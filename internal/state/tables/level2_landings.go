@@ -117,7 +117,7 @@ func (s level2) landDelete(job *logpb.Job, result *logpb.JobResult, env jobs.Env
 		s.jobs.RecordRun(job, env, &logpb.Run{MinTime: d.Span.Min, MaxTime: d.Span.Max, InputIndex: d.Index, Files: d.Record.Files, Bytes: d.Record.Bytes})
 	}
 	if d.Record.Foreign = *result.Foreign; d.Record.Foreign == 0 {
-		t.Deletes = slices.Delete(t.Deletes, i, i+1)
+		t.setDeletes(slices.Delete(t.Deletes, i, i+1))
 		s.tidy(t)
 	}
 	return nil

@@ -149,7 +149,7 @@ func (s level2) addDelete(table string, d *logpb.RowDelete, env jobs.Env) error 
 	}
 	d.Index, d.At = env.At.Index, env.Clock.Wall
 	t := s.edit(table)
-	t.Deletes = append(slices.Clip(t.Deletes), pendingDelete(d))
+	t.setDeletes(append(slices.Clip(t.Deletes), pendingDelete(d)))
 	s.noteDelete(table, &t.Deletes[len(t.Deletes)-1])
 	if t.Rollup != nil {
 		t.markData(spans.Of(d), env)

@@ -137,11 +137,10 @@ func (s *State) obstruct(guards []*logpb.Revocable, what string, env jobs.Env) {
 // awaitShields is for a delete that has just been applied. It has not reached the rows behind the shields of an order that
 // it obstructs, so it is not finished until those have gone.
 func (s *State) awaitShields(guard *logpb.Revocable, env jobs.Env) {
-	last := len(s.erasures) - 1
-	if last < 0 || s.erasures[last].Delete.Index != env.At.Index || s.erasures[last].Record.GetDrop() || guard.Kind != kindReopen && !dropsRollup(guard) {
+	erasure := proto.CloneOf(s.openErasure(env.At.Index))
+	if erasure == nil || erasure.Record.GetDrop() || guard.Kind != kindReopen && !dropsRollup(guard) {
 		return
 	}
-	erasure := proto.CloneOf(s.erasures[last])
 	for _, name := range guard.Tables {
 		if !s.Table(name).isPending(guard.Index) {
 			continue
@@ -152,7 +151,7 @@ func (s *State) awaitShields(guard *logpb.Revocable, env jobs.Env) {
 		part := erasure.Parts[garbage.PartOf(erasure, name)]
 		part.Awaits = append(part.Awaits, guard.Index)
 	}
-	s.erasures = append(slices.Clone(s.erasures[:last]), erasure)
+	s.replaceErasure(erasure)
 }
 
 // obstructMarks is for an event that changes what is known of a table's rows in a span, as an undo would do again.

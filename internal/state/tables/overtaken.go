@@ -55,7 +55,7 @@ func (s *State) insertPending(table string, record *logpb.RowDelete) {
 	t := s.edit(table)
 	place, pending := slices.BinarySearchFunc(t.Deletes, record.Index, func(d PendingDelete, index uint64) int { return cmp.Compare(d.Index, index) })
 	if !pending {
-		t.Deletes = slices.Insert(slices.Clone(t.Deletes), place, pendingDelete(record))
+		t.setDeletes(slices.Insert(slices.Clone(t.Deletes), place, pendingDelete(record)))
 	}
 }
 
@@ -117,8 +117,11 @@ func (v *View) DeletesAreAmong(index uint64, has func(id model.ID) bool) bool {
 // erasuresAfter yields the erasures that were ordered after an index, and last nil if some may have been forgotten.
 func (v *View) erasuresAfter(index uint64) iter.Seq[*logpb.Erasure] {
 	return func(yield func(*logpb.Erasure) bool) {
-		for i := len(v.erasures) - 1; i >= 0 && v.erasures[i].Delete.GetIndex() > index; i-- {
-			if !yield(v.erasures[i]) {
+		for erasure := range v.openBackward() {
+			if erasure.Delete.GetIndex() <= index {
+				break
+			}
+			if !yield(erasure) {
 				return
 			}
 		}

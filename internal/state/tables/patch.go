@@ -52,8 +52,10 @@ func (v *View) PatchSince(since Watermark, base *View) *logpb.JobsPatch {
 		before, _ := base.store()
 		if len(v.revocables) > 0 { // Days of orders are too many to encode for each batch.
 			patch.Revocables = cow.DiffList(base.revocables, v.revocables, (*logpb.Revocable).GetIndex)
-			patch.Erasures = cow.DiffList(base.erasures, v.erasures, func(e *logpb.Erasure) uint64 { return e.Delete.Index })
-			before.Revocables, before.Erasures, header.Revocables, header.Erasures = nil, nil, nil, nil
+			patch.Erasures = cow.DiffList(base.erasures, v.erasures, indexOfErasure)
+			patch.HiddenErasures = cow.DiffList(base.hiddenErasures, v.hiddenErasures, indexOfErasure)
+			before.Revocables, before.Erasures, before.HiddenErasures = nil, nil, nil
+			header.Revocables, header.Erasures, header.HiddenErasures = nil, nil, nil
 		}
 		patch.Header = cow.Diff(before, header)
 	}
@@ -69,7 +71,7 @@ func (v *View) PatchSince(since Watermark, base *View) *logpb.JobsPatch {
 	}
 	var edited []*Table
 	edited, patch.Pruned = v.tables.Since(since.generation)
-	var d tableDiffer
+	d := tableDiffer{splitsDeletes: len(v.revocables) > 0}
 	for _, t := range edited {
 		if p := d.diff(base.Table(t.Name), t); p != nil {
 			patch.Tables = append(patch.Tables, p)
@@ -89,9 +91,9 @@ func (v *View) withoutTables() *View {
 
 // Patch returns the state that a patch makes of this one, which must no longer be used.
 func (s *State) Patch(patch *logpb.JobsPatch) (_ *State, err error) {
-	revocables, erasures := s.revocables, s.erasures
+	revocables, erasures, hidden := s.revocables, s.erasures, s.hiddenErasures
 	if patch.GetRevocables() != nil {
-		s.revocables, s.erasures = nil, nil
+		s.revocables, s.erasures, s.hiddenErasures = nil, nil, nil
 	}
 	if patch.GetHeader() != nil {
 		if s, err = s.withHeader(patch.GetHeader()); err != nil {
@@ -104,6 +106,9 @@ func (s *State) Patch(patch *logpb.JobsPatch) (_ *State, err error) {
 		}
 		if s.erasures, err = cow.PatchList(erasures, patch.GetErasures()); err != nil {
 			return nil, fmt.Errorf("the open deletes: %w", err)
+		}
+		if s.hiddenErasures, err = cow.PatchList(hidden, patch.GetHiddenErasures()); err != nil {
+			return nil, fmt.Errorf("the hidden deletes: %w", err)
 		}
 	}
 	for _, p := range patch.GetQueues() {
@@ -182,16 +187,23 @@ func (s *splitTable) timeline(place int) spans.Timeline {
 type tableDiffer struct {
 	before, after splitTable
 	scratch       Table
+	// splitsDeletes is set if the receiver is known to take the pending deletes apart from the record.
+	splitsDeletes bool
 }
 
 func (d *tableDiffer) diff(before, after *Table) *logpb.TablePatch {
 	d.before.set(before)
 	d.after.set(after)
 	var record *logpb.Delta
+	var deletes *logpb.ListPatch
 	d.scratch = d.before.table
 	if d.scratch.Rollup = d.after.table.Rollup; before == blank {
 		record = cow.Diff(nil, d.after.table.proto())
 	} else if !cow.Identical(&d.scratch, &d.after.table) || !cow.Identical(&d.before.tier, &d.after.tier) {
+		if d.splitsDeletes && len(after.Deletes) > 0 {
+			deletes = diffDeletes(&before.hiding, &after.hiding)
+			d.before.table.Deletes, d.after.table.Deletes = nil, nil
+		}
 		record = cow.Diff(d.before.table.proto(), d.after.table.proto())
 	}
 	var timelines []*logpb.TimelinePatch
@@ -200,10 +212,28 @@ func (d *tableDiffer) diff(before, after *Table) *logpb.TablePatch {
 			p.Place, timelines = uint32(i), append(timelines, p)
 		}
 	}
-	if record == nil && timelines == nil {
+	if record == nil && timelines == nil && (deletes == nil || cow.KeepsAll(deletes, len(before.Deletes))) {
 		return nil
 	}
-	return &logpb.TablePatch{Name: after.Name, Record: record, Timelines: timelines, Replaces: before == blank}
+	return &logpb.TablePatch{Name: after.Name, Record: record, Timelines: timelines, Replaces: before == blank, Deletes: deletes}
+}
+
+func diffDeletes(before, after *hiding) *logpb.ListPatch {
+	if len(before.Deletes) == len(after.Deletes) && &before.Deletes[0] == &after.Deletes[0] {
+		return cow.KeepAll(len(after.Deletes))
+	}
+	return cow.DiffList(before.records(), after.records(), (*logpb.RowDelete).GetIndex)
+}
+
+// patchDeletes keeps what it can of the earlier ones, and their index too if they have not changed.
+func (h *hiding) patchDeletes(before *hiding, patch *logpb.ListPatch) error {
+	if cow.KeepsAll(patch, len(before.Deletes)) {
+		h.Deletes, h.index = before.Deletes, before.index
+		return nil
+	}
+	deletes, err := cow.PatchListOf(before.Deletes, patch, pendingDelete)
+	h.setDeletes(deletes)
+	return err
 }
 
 // patch changes a table that edit has returned.
@@ -211,8 +241,17 @@ func (t *Table) patch(patch *logpb.TablePatch) error {
 	if patch.GetReplaces() {
 		*t = Table{Name: t.Name}
 	}
+	before := t.hiding
+	if patch.GetDeletes() != nil {
+		t.setDeletes(nil)
+	}
 	if patch.GetRecord() != nil {
 		if err := t.patchRecord(patch.GetRecord()); err != nil {
+			return err
+		}
+	}
+	if patch.GetDeletes() != nil {
+		if err := t.patchDeletes(&before, patch.GetDeletes()); err != nil {
 			return err
 		}
 	}

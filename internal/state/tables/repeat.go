@@ -203,7 +203,7 @@ func (s *State) Forgo(rollup string, env jobs.Env) {
 		if !owed.IsOwed() {
 			continue
 		}
-		for _, erasure := range s.erasures {
+		for _, erasure := range s.OpenErasures() {
 			if garbage.PartOf(erasure, rollup) >= 0 {
 				s.widen(r, erasure.Delete, owed.Span, env)
 			}

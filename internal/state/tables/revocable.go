@@ -62,7 +62,23 @@ func (v *View) recordOf(index uint64) *logpb.Revocable {
 }
 
 func (v *View) placeOf(index uint64) (int, bool) {
-	return slices.BinarySearchFunc(v.revocables, index, func(g *logpb.Revocable, index uint64) int { return cmp.Compare(g.Index, index) })
+	return placeIn(v.revocables, index, (*logpb.Revocable).GetIndex)
+}
+
+// placeIn searches a list that is in the order of the log.
+func placeIn[T any](list []T, index uint64, indexOf func(T) uint64) (int, bool) {
+	return slices.BinarySearchFunc(list, index, func(item T, index uint64) int { return cmp.Compare(indexOf(item), index) })
+}
+
+// takeOut parts such a list into the items that have none of some indexes, and the others. It looks at few of the first.
+func takeOut[T any](list []T, indexes []uint64, indexOf func(T) uint64) (rest, taken []T) {
+	rest = make([]T, 0, len(list))
+	for _, index := range slices.Sorted(slices.Values(indexes)) {
+		if place, found := placeIn(list, index, indexOf); found {
+			rest, taken, list = append(rest, list[:place]...), append(taken, list[place]), list[place+1:]
+		}
+	}
+	return append(rest, list...), taken
 }
 
 // amend returns the record of an order, which no view shares yet.
@@ -185,7 +201,7 @@ func (s *State) open(record *logpb.Revocable, env jobs.Env) {
 	if len(record.Spans) > 0 {
 		s.saveBefore(record)
 	}
-	s.revocables = append(slices.Clip(s.revocables), record)
+	s.revocables = append(s.revocables, record)              // No view sees past its own end.
 	if record.Kind == kindDelete && len(record.Spans) == 0 { // Nothing can stand in its way.
 		return
 	}
@@ -232,12 +248,18 @@ func (s *State) CountDown(age time.Duration, archived uint64, env jobs.Env) {
 	for i := first; i < len(s.revocables); i++ {
 		s.revocables[i] = proto.CloneOf(s.revocables[i])
 		s.revocables[i].Due = spans.Plus(int64(age), s.revocables[i].Window)
+		s.earliestDue = min(s.earliestDue, s.revocables[i].Due)
+	}
+	if int64(age) < s.earliestDue {
+		return
 	}
 	var due []*logpb.Revocable
+	s.earliestDue = math.MaxInt64
 	for _, record := range s.revocables {
 		if record.Index <= archived && record.Due <= int64(age) && len(due) < jobs.MaxFiles {
 			due = append(due, record)
 		}
+		s.earliestDue = min(s.earliestDue, record.Due)
 	}
 	if s.Halted() == nil {
 		s.finalize(due, env)
@@ -302,13 +324,13 @@ func (s *State) finalize(records []*logpb.Revocable, env jobs.Env) {
 	}
 	names := s.tablesOf(indexes)
 	ended := s.close(indexes, names)
-	s.erasures = slices.Clone(s.erasures)
-	for i, erasure := range s.erasures {
-		if IsRevocable(erasure.Delete) && ended[erasure.Delete.Index] {
-			s.erasures[i] = proto.CloneOf(erasure)
-			s.erasures[i].Delete = finalized(erasure.Delete, env)
-		}
+	var final []*logpb.Erasure
+	s.hiddenErasures, final = takeOut(s.hiddenErasures, indexes, indexOfErasure)
+	for i, erasure := range final {
+		final[i] = proto.CloneOf(erasure)
+		final[i].Delete = finalized(erasure.Delete, env)
 	}
+	s.addFinal(final)
 	for _, name := range names {
 		s.finalizeIn(name, ended, env)
 	}
@@ -319,13 +341,13 @@ func (s *State) finalizeIn(table string, ended map[uint64]bool, env jobs.Env) {
 	if len(s.Table(table).Deletes) == 0 {
 		return
 	}
-	t := s.edit(table)
-	t.Deletes = slices.Clone(t.Deletes)
-	for i := range t.Deletes {
-		if d := &t.Deletes[i]; d.Revocable && ended[d.Index] {
+	deletes := slices.Clone(s.Table(table).Deletes)
+	for i := range deletes {
+		if d := &deletes[i]; d.Revocable && ended[d.Index] {
 			d.Record, d.Revocable = finalized(d.Record, env), false
 		}
 	}
+	s.edit(table).setDeletes(deletes)
 }
 
 func finalized(d *logpb.RowDelete, env jobs.Env) *logpb.RowDelete {
@@ -340,7 +362,7 @@ func (s *State) close(indexes []uint64, names []string) map[uint64]bool {
 	for _, index := range indexes {
 		closed[index] = true
 	}
-	s.revocables = cow.Without(s.revocables, func(g *logpb.Revocable) bool { return closed[g.Index] })
+	s.revocables, _ = takeOut(s.revocables, indexes, (*logpb.Revocable).GetIndex)
 	for _, name := range names {
 		if guards := s.Table(name).guards; len(guards) > 0 {
 			s.edit(name).guards = cow.Without(guards, func(index uint64) bool { return closed[index] })
@@ -379,20 +401,8 @@ func (h *hiding) deletesAt(index uint64) []PendingDelete {
 
 // finalDeletes counts the pending deletes that are work for a job.
 func (h *hiding) finalDeletes() (count int) {
-	for i := range h.Deletes {
-		if !h.Deletes[i].Revocable {
-			count++
-		}
-	}
-	return count
-}
-
-// finalErasures is finalDeletes for the open erasures.
-func (v *View) finalErasures() (count int) {
-	for _, erasure := range v.erasures {
-		if !IsRevocable(erasure.Delete) {
-			count++
-		}
+	for range h.FinalDeletes() {
+		count++
 	}
 	return count
 }

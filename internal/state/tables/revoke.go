@@ -284,7 +284,7 @@ func (s *State) revoke(order *logpb.Order, env jobs.Env) error {
 		}
 		undone[index] = true
 	}
-	s.erasures = cow.Without(s.erasures, func(e *logpb.Erasure) bool { return undone[e.Delete.Index] })
+	s.hiddenErasures, _ = takeOut(s.hiddenErasures, indexes, indexOfErasure)
 	s.forgetObstacles(names, undone)
 	// A rollup that is under way may have read too little.
 	s.jobs.VoidWhere(func(job *logpb.Job) bool { return job.Kind == jobs.Rollup && slices.Contains(names, job.Table) })
@@ -466,7 +466,7 @@ func (s *State) unhide(record *logpb.Revocable, env jobs.Env) {
 			continue
 		}
 		t := s.edit(name)
-		t.Deletes = cow.Without(t.Deletes, func(d PendingDelete) bool { return d.Index == record.Index })
+		t.setDeletes(cow.Without(t.Deletes, func(d PendingDelete) bool { return d.Index == record.Index }))
 		for i := range hidden {
 			if record.Kind == kindReopen {
 				s.withdraw(name, hidden[i].Span, record.Index, env)

@@ -157,23 +157,20 @@ func (s *State) countRemoved(table string, result *logpb.JobResult, dropped, rew
 	if len(s.Table(table).Deletes) == 0 {
 		return
 	}
-	t := s.edit(table)
-	t.Deletes = slices.Clone(t.Deletes)
-	cloned := map[*logpb.RowDelete]bool{}
+	t, counted := s.Table(table), map[*logpb.RowDelete]*logpb.RowDelete{}
 	count := func(d *PendingDelete, files, bytes, rows uint64) {
-		if !cloned[d.Record] {
-			d.Record = proto.CloneOf(d.Record)
-			cloned[d.Record] = true
+		if counted[d.Record] == nil {
+			counted[d.Record] = proto.CloneOf(d.Record)
 		}
-		d.Record.Files, d.Record.Bytes, d.Record.Rows = d.Record.Files+files, d.Record.Bytes+bytes, d.Record.Rows+rows
+		record := counted[d.Record]
+		record.Files, record.Bytes, record.Rows = record.Files+files, record.Bytes+bytes, record.Rows+rows
 	}
 	for i := range dropped {
 		if d := t.covering(&dropped[i], dropped[i].Span); d != nil {
 			count(d, 1, dropped[i].Bytes, dropped[i].Rows)
 		}
 	}
-	for i := range t.Deletes {
-		d := &t.Deletes[i]
+	for _, d := range t.FinalDeletes() {
 		for j := range rewritten {
 			if FinalIndex(d.Record) <= result.ReadIndex && d.Touches(&rewritten[j]) {
 				count(d, 1, rewritten[j].Bytes, 0)
@@ -181,9 +178,17 @@ func (s *State) countRemoved(table string, result *logpb.JobResult, dropped, rew
 		}
 	}
 	for _, removal := range result.Removed {
-		if deletes := t.deletesAfter(removal.GetDelete() - 1); len(deletes) > 0 && deletes[0].Index == removal.GetDelete() {
+		if deletes := t.deletesAt(removal.GetDelete()); len(deletes) > 0 {
 			count(&deletes[0], 0, 0, removal.GetRows())
 		}
+	}
+	if len(counted) == 0 {
+		return
+	}
+	t = s.edit(table)
+	t.Deletes = slices.Clone(t.Deletes) // Their index goes by no account.
+	for i := range t.Deletes {
+		t.Deletes[i].Record = cmp.Or(counted[t.Deletes[i].Record], t.Deletes[i].Record)
 	}
 }
 
@@ -192,9 +197,9 @@ func (s *State) countRemoved(table string, result *logpb.JobResult, dropped, rew
 // file is left, the delete is retired.
 func (s *State) endPass(job *logpb.Job, pass *logpb.JobResult_Pass, read uint64, env jobs.Env) {
 	t := s.Table(job.Table)
-	for i := len(t.Deletes) - 1; i >= 0; i-- {
+	for i := t.placeAfter(pass.GetDelete()) - 1; i >= 0 && t.Deletes[i].Index == pass.GetDelete(); i-- {
 		d := t.Deletes[i]
-		if d.Index != pass.GetDelete() || FinalIndex(d.Record) > read || pass.GetForeign() == 0 && s.stillNeeded(job.Table, &d, read, env) {
+		if FinalIndex(d.Record) > read || pass.GetForeign() == 0 && s.stillNeeded(job.Table, &d, read, env) {
 			continue
 		}
 		record := proto.CloneOf(d.Record)
@@ -207,9 +212,9 @@ func (s *State) endPass(job *logpb.Job, pass *logpb.JobResult_Pass, read uint64,
 			t.Deletes[i].Record = record
 			continue
 		}
-		t.Deletes = slices.Delete(t.Deletes, i, i+1)
+		t.setDeletes(slices.Delete(t.Deletes, i, i+1))
 		if !record.Revision {
-			s.amendErasures(job.Table, func(e *logpb.Erasure) bool { return e.Delete.Index == d.Index }, func(part *logpb.Erasure_Part) {
+			amendErasures(&s.erasures, job.Table, func(e *logpb.Erasure) bool { return e.Delete.Index == d.Index }, func(part *logpb.Erasure_Part) {
 				part.Rows, part.Files, part.Bytes = record.Rows, record.Files, record.Bytes
 			})
 		}
@@ -250,7 +255,7 @@ func (s *State) hastenRollups(removed []model.File) {
 // NeedsRewrite reports whether anything is left of the work of a rewrite in this table.
 func (t *Table) NeedsRewrite(job *logpb.Job, files jobs.Lister) bool {
 	if len(job.Inputs) == 0 {
-		return slices.ContainsFunc(t.Deletes, func(d PendingDelete) bool { return d.Index == job.Cause })
+		return t.isPending(job.Cause)
 	}
 	for range t.LeftOf(job, files) {
 		return true
@@ -267,8 +272,7 @@ func (t *Table) LeftOf(job *logpb.Job, files jobs.Lister) iter.Seq[model.File] {
 			if !named && len(job.Inputs) > 0 {
 				continue
 			}
-			t.Annotate(&file)
-			KeepRevocable(&file)
+			t.AnnotateFinal(&file)
 			left := named && len(file.PendingDeletes)+len(file.Expired) > 0 ||
 				slices.ContainsFunc(file.PendingDeletes, func(d model.Delete) bool { return d.Index == job.Cause })
 			if left && !yield(file) {

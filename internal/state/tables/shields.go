@@ -37,22 +37,14 @@ func (s *State) noteLanding(r *Tier, span model.Span, env jobs.Env) {
 // revocablyHidden returns the part of a span in which revocable deletes may hide rows of the table, and the last of those.
 func (t *Table) revocablyHidden(files jobs.Lister, span model.Span) (hidden model.Span, last uint64) {
 	hidden = spans.Nowhere
-	var near []*PendingDelete
-	for i := range t.Deletes {
-		if d := &t.Deletes[i]; d.Revocable && d.Span.Overlaps(span) {
-			near = append(near, d)
-		}
-	}
-	if len(near) == 0 {
+	if len(t.Deletes) == t.finalDeletes() {
 		return hidden, 0
 	}
 	for file := range files.Files(model.Selection{Table: t.Name, Span: span}) {
 		part := spans.Clip(file.Span, span)
-		for _, d := range slices.Backward(near) {
-			if d.Index <= file.Seen() || d.Index <= last && hidden.Covers(part) {
-				break
-			}
-			if d.Span.Overlaps(part) && d.Touches(&file) {
+		later := t.deletesAfter(file.Seen())
+		for i := len(later) - 1; i >= 0 && (later[i].Index > last || !hidden.Covers(part)); i-- {
+			if d := &later[i]; d.Revocable && d.Span.Overlaps(part) && d.Touches(&file) {
 				hidden, last = spans.Hull(hidden, spans.Clip(d.Span, part)), max(last, d.Index)
 			}
 		}

@@ -17,7 +17,7 @@ import (
 func (v *View) store() (*logpb.JobsState, []*cow.Queue) {
 	stored := &logpb.JobsState{KeepsWhole: !v.trusting, Standing: v.standing, Undo: v.undo, LastSwitch: v.lastSwitch}
 	stored.UncheckedUntil, stored.UntracedUntil, stored.RoundedUntil = v.uncheckedUntil, v.untracedUntil, v.roundedUntil
-	stored.TextsUnknownUntil, stored.Revocables = v.textsUnknownUntil, v.revocables
+	stored.TextsUnknownUntil, stored.Revocables, stored.HiddenErasures = v.textsUnknownUntil, v.revocables, v.hiddenErasures
 	runs, orders := v.Board.Store(stored)
 	tombstones, erased, held := v.Bin.Store(stored)
 	queues := []*cow.Queue{tombstones, runs, orders}
@@ -62,7 +62,7 @@ var errMissingPart = errors.New("a part is missing or left over")
 // loadHeader undoes store, but for the contents of the queues.
 func (s *State) loadHeader(stored *logpb.JobsState) error {
 	s.uncheckedUntil, s.untracedUntil, s.roundedUntil = stored.UncheckedUntil, stored.UntracedUntil, stored.RoundedUntil
-	s.textsUnknownUntil, s.revocables = stored.TextsUnknownUntil, stored.Revocables
+	s.textsUnknownUntil, s.revocables, s.hiddenErasures = stored.TextsUnknownUntil, stored.Revocables, stored.HiddenErasures
 	s.trusting, s.standing, s.undo, s.lastSwitch = !stored.KeepsWhole, stored.Standing, stored.Undo, stored.LastSwitch
 	s.erasures, s.mixed, s.unmerged = stored.Erasures, stored.Mixed, stored.Unmerged
 	return errors.Join(s.jobs.Load(stored), s.garbage.Load(stored))

@@ -46,14 +46,15 @@ func (t *Table) proto() *logpb.TableRecord {
 }
 
 func (h *hiding) records() (records []*logpb.RowDelete) {
-	for _, d := range h.Deletes {
-		records = append(records, d.Record)
+	records = slices.Grow(records, len(h.Deletes))
+	for i := range h.Deletes {
+		records = append(records, h.Deletes[i].Record)
 	}
 	return records
 }
 
 func (s *State) loadTables(stored *logpb.JobsState, chunks [][]byte) error {
-	if !s.early && len(stored.Tables) > 0 || slices.ContainsFunc(stored.Erasures, func(e *logpb.Erasure) bool { return e.Delete == nil }) {
+	if !s.early && len(stored.Tables) > 0 || slices.ContainsFunc(slices.Concat(stored.Erasures, stored.HiddenErasures), func(e *logpb.Erasure) bool { return e.Delete == nil }) {
 		return errMissingPart
 	}
 	for _, table := range stored.Tables {
@@ -109,9 +110,11 @@ func (t *Table) load(stored *logpb.TableRecord) {
 }
 
 func (h *hiding) load(deletes []*logpb.RowDelete, expired []*logpb.Stretch) {
+	var pending []PendingDelete
 	for _, record := range deletes {
-		h.Deletes = append(h.Deletes, pendingDelete(record))
+		pending = append(pending, pendingDelete(record))
 	}
+	h.setDeletes(pending)
 	h.expired.Load(expired)
 }
 

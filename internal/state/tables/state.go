@@ -55,9 +55,9 @@ type View struct {
 
 	// restoring is set during Repeat, and unlimited during WithoutLimits. Neither is ever stored.
 	restoring, unlimited bool
-	// erasures holds the users' deletes that have not finished.
-	erasures []*logpb.Erasure
-	mixed    []string
+	// erasures holds the users' deletes that are final and have not finished, and hiddenErasures those that are not final.
+	erasures, hiddenErasures []*logpb.Erasure
+	mixed                    []string
 	// unmerged is as in Unmerged.
 	unmerged []string
 	standing []*logpb.StandingDelete
@@ -75,6 +75,8 @@ type State struct {
 	jobs    jobs.State
 	garbage garbage.State
 	hidden  []Hidden
+	// earliestDue is an age before which no order is due. It only spares the ticks a search, so it is not stored.
+	earliestDue int64
 	// schemasBytes is the size of the columns and digests of all tables.
 	schemasBytes int
 	// unmirrored names the old tables that have changed since mirror last ran.
