@@ -103,7 +103,7 @@ func (s *State) carryOut(order *logpb.Order, plan plan, env jobs.Env) {
 	}
 	env.Revocable = order.Revocable
 	plan.apply(s, env)
-	obstructed = slices.DeleteFunc(obstructed, func(guard *logpb.Revocable) bool { return s.reachDropped(guard, order, plan.reaches, env) })
+	obstructed = s.reachDropped(obstructed, order, plan.reaches, env)
 	s.obstruct(obstructed, describeOrder(order), env)
 	if record.Kind == kindRetention && !order.Revocable {
 		s.finalize(s.earlierRetentions(order.Table, env.At.Index), env)
