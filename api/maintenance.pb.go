@@ -1169,7 +1169,9 @@ type Deletion struct {
 	// When it became final, once it has.
 	Final *timestamppb.Timestamp `protobuf:"bytes,23,opt,name=final,proto3" json:"final,omitempty"`
 	// Only for an administrator, once it is erased: the key under which `selects` has the HMAC-SHA256 of each tag's value.
-	TagKey        string `protobuf:"bytes,24,opt,name=tag_key,json=tagKey,proto3" json:"tag_key,omitempty"`
+	TagKey string `protobuf:"bytes,24,opt,name=tag_key,json=tagKey,proto3" json:"tag_key,omitempty"`
+	// As in Order, but beside undo_until.
+	BlockedBy     string `protobuf:"bytes,25,opt,name=blocked_by,json=blockedBy,proto3" json:"blocked_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1291,6 +1293,13 @@ func (x *Deletion) GetFinal() *timestamppb.Timestamp {
 func (x *Deletion) GetTagKey() string {
 	if x != nil {
 		return x.TagKey
+	}
+	return ""
+}
+
+func (x *Deletion) GetBlockedBy() string {
+	if x != nil {
+		return x.BlockedBy
 	}
 	return ""
 }
@@ -3384,10 +3393,12 @@ type Order struct {
 	Table string `protobuf:"bytes,4,opt,name=table,proto3" json:"table,omitempty"`
 	// Such as "set retention: keep 720h0m0s".
 	Action string `protobuf:"bytes,5,opt,name=action,proto3" json:"action,omitempty"`
-	// Set while Undo can take it back, unless a later command depends on it.
+	// Set while Undo can take it back, perhaps only together with later orders.
 	UndoUntil *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=undo_until,json=undoUntil,proto3" json:"undo_until,omitempty"`
 	// The index of the undo that has taken it back.
-	UndoneAt      uint64 `protobuf:"varint,7,opt,name=undone_at,json=undoneAt,proto3" json:"undone_at,omitempty"`
+	UndoneAt uint64 `protobuf:"varint,7,opt,name=undone_at,json=undoneAt,proto3" json:"undone_at,omitempty"`
+	// Set in place of undo_until if it is not final, and yet can no longer be undone. It says what stands in the way.
+	BlockedBy     string `protobuf:"bytes,8,opt,name=blocked_by,json=blockedBy,proto3" json:"blocked_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3469,6 +3480,13 @@ func (x *Order) GetUndoneAt() uint64 {
 		return x.UndoneAt
 	}
 	return 0
+}
+
+func (x *Order) GetBlockedBy() string {
+	if x != nil {
+		return x.BlockedBy
+	}
+	return ""
 }
 
 type ListOrdersRequest struct {
@@ -3677,7 +3695,7 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\adeletes\x18\x01 \x03(\v2\x14.keelson.v1.DeletionR\adeletes\x12$\n" +
 	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read\x12\x18\n" +
 	"\acluster\x18\x03 \x01(\tR\acluster\x12.\n" +
-	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\xce\x03\n" +
+	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\xed\x03\n" +
 	"\bDeletion\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x18\n" +
@@ -3692,7 +3710,9 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"undo_until\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampR\tundoUntil\x12\x0e\n" +
 	"\x02by\x18\x16 \x01(\tR\x02by\x120\n" +
 	"\x05final\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\x05final\x12\x17\n" +
-	"\atag_key\x18\x18 \x01(\tR\x06tagKey\"s\n" +
+	"\atag_key\x18\x18 \x01(\tR\x06tagKey\x12\x1d\n" +
+	"\n" +
+	"blocked_by\x18\x19 \x01(\tR\tblockedBy\"s\n" +
 	"\aRemoval\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12\x14\n" +
@@ -3861,7 +3881,7 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"U\n" +
 	"\x13ConfirmClockRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
-	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\xe3\x01\n" +
+	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\x82\x02\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x0e\n" +
@@ -3870,7 +3890,9 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x06action\x18\x05 \x01(\tR\x06action\x129\n" +
 	"\n" +
 	"undo_until\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tundoUntil\x12\x1b\n" +
-	"\tundone_at\x18\a \x01(\x04R\bundoneAt\"?\n" +
+	"\tundone_at\x18\a \x01(\x04R\bundoneAt\x12\x1d\n" +
+	"\n" +
+	"blocked_by\x18\b \x01(\tR\tblockedBy\"?\n" +
 	"\x11ListOrdersRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"e\n" +

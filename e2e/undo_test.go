@@ -104,6 +104,7 @@ func TestNoUndoRemovesTheOnlyRecordOfSomePoints(t *testing.T) {
 	c.keelson("undo", set, "--dry-run")
 	c.keelson("policy", "retention", "wind", "1d", "--erase", "--yes")
 	c.awaitFileCount("wind", 0)
+	c.try("history").expect(t, 0, `blocked by rows that only "wind_1h" has`)
 	for _, flag := range []string{"--dry-run", "--yes"} {
 		c.try("undo", set, flag).expect(t, 1, "is the only record", "keelson drop wind_1h")
 	}

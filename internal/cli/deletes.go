@@ -97,7 +97,9 @@ func printDeletion(out io.Writer, d *api.Deletion) {
 			fmt.Fprintf(out, "Windows of %s that it cut were kept, and still count deleted rows.\n", printable(t.Table))
 		}
 	}
-	if d.UndoUntil != nil {
+	if d.BlockedBy != "" {
+		fmt.Fprintf(out, "It can no longer be undone, because of %s.\n", printable(d.BlockedBy))
+	} else if d.UndoUntil != nil {
 		fmt.Fprintf(out, "It can be undone until %s.\n", formatCell(d.UndoUntil.AsTime().Truncate(time.Second)))
 	}
 	if d.WaitsFor == "" {

@@ -31,6 +31,8 @@ func describeStanding(o *api.Order) string {
 	switch {
 	case o.UndoneAt != 0:
 		return fmt.Sprint("undone at ", o.UndoneAt)
+	case o.BlockedBy != "":
+		return "blocked by " + o.BlockedBy
 	case o.UndoUntil != nil:
 		return "until " + formatCell(o.UndoUntil.AsTime().Truncate(time.Second))
 	}

@@ -39,6 +39,7 @@ func (s Maintenance) ListOrders(ctx context.Context, req *connect.Request[api.Li
 	}
 	return list(ctx, s.node, func(view *state.View, read *api.Read) *api.ListOrdersResponse {
 		res := &api.ListOrdersResponse{Read: read}
+		listed, _ := s.node.Cached(view.ForPlanning())() // An undo itself finds what this misses.
 		var askers askers
 		for o, undoneAt := range view.Jobs().History() {
 			if namesAsker(o) {
@@ -47,7 +48,9 @@ func (s Maintenance) ListOrders(ctx context.Context, req *connect.Request[api.Li
 				order := orderOf(ctx, o)
 				order.UndoneAt = undoneAt
 				if revocable := view.Jobs().Revocable(o.Index); revocable != nil {
-					order.UndoUntil = api.TimeOf(view.UndoUntil(revocable))
+					if order.BlockedBy = view.Jobs().Blocker(revocable, listed); order.BlockedBy == "" {
+						order.UndoUntil = api.TimeOf(view.UndoUntil(revocable))
+					}
 				}
 				res.Orders = append(res.Orders, order)
 			}

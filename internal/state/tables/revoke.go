@@ -91,13 +91,36 @@ func (v *View) uncountedAfter(set *logpb.Revocable, undone []uint64) model.Span 
 	return model.AllTime()
 }
 
+// Blocker says what keeps a revocable order from ever being undone, or returns "".
+func (v *View) Blocker(record *logpb.Revocable, files jobs.Lister) string {
+	if len(record.Obstacles) == 0 && v.checkRemakable(record, v.Table(record.Into).guards, files) != nil {
+		return fmt.Sprintf("rows that only %q has", record.Into)
+	}
+	for undone := []*logpb.Revocable{record}; len(undone) > 0; undone = undone[1:] {
+		for _, obstacle := range v.obstaclesOf(undone[0]) {
+			later := v.Revocable(obstacle.Index)
+			if later == nil {
+				return obstacle.What
+			}
+			if !slices.Contains(undone, later) {
+				undone = append(undone, later)
+				slices.SortFunc(undone, func(a, b *logpb.Revocable) int { return cmp.Compare(a.Index, b.Index) }) // So none comes twice.
+			}
+		}
+	}
+	return ""
+}
+
+func (v *View) obstaclesOf(record *logpb.Revocable) []*logpb.Revocable_Obstacle {
+	return cow.Without(record.Obstacles, func(o *logpb.Revocable_Obstacle) bool { return v.supersedes(o.Index, record) })
+}
+
 // allObstacles returns what stands in the way of undoing some revocable orders, and in turn what stands in the way of those.
 func (v *View) allObstacles(indexes []uint64) (obstacles []*logpb.Revocable_Obstacle) {
 	undone := slices.Clone(indexes)
 	for i := 0; i < len(undone); i++ {
 		record := v.Revocable(undone[i])
-		standing := cow.Without(record.Obstacles, func(o *logpb.Revocable_Obstacle) bool { return v.supersedes(o.Index, record) })
-		for _, obstacle := range slices.Concat(standing, v.clearings(record, indexes)) {
+		for _, obstacle := range slices.Concat(v.obstaclesOf(record), v.clearings(record, indexes)) {
 			if slices.Contains(undone, obstacle.Index) {
 				continue
 			}

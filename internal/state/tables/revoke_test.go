@@ -59,3 +59,13 @@ func TestAnUndoThatShortensARetentionDestroysNothingForAnotherWindow(t *testing.
 		})
 	}
 }
+
+func TestAnOrderIsBlockedOnlyByWhatCannotBeUndone(t *testing.T) {
+	p := withUndoWindow(t)
+	blocker := func(index uint64) string { return p.jobs().Blocker(p.jobs().Revocable(index), p.State.View()) }
+	first := p.mistake(&logpb.Order{Table: "raw", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Retention, Keep: int64(day)}}})
+	drop := p.mistake(&logpb.Order{Table: "raw", Action: &logpb.Order_Drop{Drop: p.ID().Bytes()}})
+	p.equal("before a drop that can be undone", blocker(first), "")
+	p.must(p.order(&logpb.Order{Action: &logpb.Order_Finalize{Finalize: drop}}))
+	p.equal("before one that is final", blocker(first), `the order "drop" on table "raw"`)
+}
