@@ -113,6 +113,18 @@ func TestNoUndoRemovesTheOnlyRecordOfSomePoints(t *testing.T) {
 	c.awaitCount("wind_1h", "kw", 1)
 }
 
+func TestADeleteThatIsRepeatedForGoodMatchesItsHiddenRows(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1, Flags: withUndoWindow})
+	c.write("wind", readings(hoursAgo(2), 1))
+	args := []string{"delete", "wind", "--from", "now-1d", "--to", "now", "--tag", "turbine=north", "--yes"}
+	c.keelson(args...)
+	c.try(args...).expect(t, 0, "no row matches")
+	if said := c.try(append(args, "--erase")...).expect(t, 0); strings.Contains(said.out+said.err, "no row") {
+		t.Errorf("it says:\n%s%s", said.err, said.out)
+	}
+}
+
 func TestAnUndoNeedsTheAdminRightAndWorksThroughEveryProtocol(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Writers: 1, Readers: 1, TLS: true, Flags: withUndoWindow})

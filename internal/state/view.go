@@ -146,8 +146,8 @@ func (v *View) ForClients() *View {
 	return &veiled
 }
 
-// ForPlanning returns a view whose listings give a file only the deletes that are final, since the others may be many thousands.
-// It is for choosing files. No row may be read by such a listing.
+// ForPlanning returns a view whose listings give a file only the deletes that are final. The others may be many thousands, and
+// bear neither on which files a job takes, nor on which rows a final delete destroys. No answer may be read by such a listing.
 func (v *View) ForPlanning() *View {
 	planning := *v
 	planning.plans = true

@@ -163,6 +163,9 @@ func parseIDUnless(dryRun bool, text string) (_ []byte, err error) {
 }
 
 func (s Maintenance) dryRunDelete(ctx context.Context, view *state.View, order *logpb.Order) (*api.DeleteResponse, error) {
+	if !order.Revocable { // It also destroys the rows that an undo could bring back.
+		view = view.ForPlanning()
+	}
 	d := order.GetDelete()
 	reaches, err := view.Jobs().Check(order, view, jobs.Clock(view.Clock()))
 	if err != nil {

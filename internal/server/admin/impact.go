@@ -85,7 +85,7 @@ func (s Maintenance) rehearseDelete(ctx context.Context, view *state.View, d *lo
 
 // reweighMatch sets the rows that a delete matches against those that the table shows, which may be fewer than its files state.
 func (s Maintenance) reweighMatch(ctx context.Context, view *state.View, i *api.Impact) {
-	all := view.Files(model.Selection{Table: i.Table, Span: model.AllTime()})
+	all := view.Files(s.toRead(i.Table, model.AllTime()))
 	var least floor
 	for file := range all {
 		least.add(&file)
@@ -110,7 +110,7 @@ func (s Maintenance) search(ctx context.Context, view *state.View, reach tables.
 	for _, span := range periods {
 		d.Span = spans.Hull(d.Span, span)
 	}
-	found := s.node.Match(ctx, affectedBy(reach).files(view, model.Selection{Table: reach.Table, Span: d.Span}), d)
+	found := s.node.Match(ctx, affectedBy(reach).files(view, s.toRead(reach.Table, d.Span)), d)
 	if found.Searched == 0 {
 		return nil
 	}
@@ -118,6 +118,12 @@ func (s Maintenance) search(ctx context.Context, view *state.View, reach tables.
 		found.Rows = min(found.Rows, impact.Rows)
 	}
 	return &api.Match{Rows: found.Rows, Complete: found.Searched == impact.Files, Fields: found.Fields}
+}
+
+// toRead selects files for the executor to search or count.
+func (s Maintenance) toRead(table string, span model.Span) model.Selection {
+	executor, _ := s.node.Format()
+	return model.Selection{Table: table, Span: span, Sharing: executor != nil && model.StreamerOf(executor).Abilities().Shares}
 }
 
 // effect says whether a change takes rows of a file, and whether it takes them all.
@@ -154,7 +160,7 @@ func (s Maintenance) measureReach(ctx context.Context, view *state.View, reach t
 // measure goes through every file of a table. One that is touched in part counts whole, since the part may
 // hold nearly all of its rows.
 func (s Maintenance) measure(ctx context.Context, view *state.View, table string, affects effect) (*api.Impact, error) {
-	i, all := &api.Impact{Table: table}, model.Selection{Table: table, Span: model.AllTime()}
+	i, all := &api.Impact{Table: table}, s.toRead(table, model.AllTime())
 	if view.Level() >= level.Seven {
 		i.UndoWindow = durationpb.New(view.UndoWindow())
 	}
