@@ -3,7 +3,6 @@ package maintenance
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"github.com/oklog/ulid/v2"
 
 	"github.com/tidewell-grid/keelson/internal/fence"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
@@ -150,9 +148,7 @@ func TestTheFilesOfALargeExpiryLeaveAsQuicklyOnceTheRetentionIsLengthened(t *tes
 		c.retain("raw", 100*time.Hour)
 		c.equal("files are left", c.view().Catalog().Len() > jobs.MaxFiles, true)
 		time.Sleep(2 * time.Second)
-		left := c.view().Catalog().Len()
-		known.Bug(c.t, unless(left == 1, fmt.Sprint(left, " files are left after 2 s")))
-		c.until("they leave in the end", time.Minute, func() bool { return c.view().Catalog().Len() == 1 })
+		c.equal("files that are left after 2 s", c.view().Catalog().Len(), 1)
 	})
 }
 

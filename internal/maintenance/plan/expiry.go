@@ -35,8 +35,8 @@ func expiresOrDid(t *tables.Table) bool { return expires(t) || t.Retention == ni
 type expiryTurn struct {
 	*turn
 	keep, cutoff int64
-	// wide holds the files that are due to be trimmed.
-	wide []model.File
+	// wide holds the files that are due to be trimmed, and spent those of which an earlier retention has taken every row.
+	wide, spent []model.File
 }
 
 func planExpiry(t *turn) {
@@ -48,7 +48,7 @@ func planExpiry(t *turn) {
 	now := min(clock.Now, clock.Wall)
 	e := &expiryTurn{turn: t}
 	if e.findStranded(now); t.table.Retention == nil {
-		if t.trim(t.name, e.wide); len(e.wide) > 0 {
+		if e.handOver() {
 			t.dueAt(clock.Now + int64(searchLife))
 		}
 		t.rest = searchRest + time.Duration(t.read)*filePause
@@ -62,7 +62,7 @@ func planExpiry(t *turn) {
 			break
 		}
 	}
-	t.trim(t.name, e.wide)
+	e.handOver()
 	if len(t.offered) > 0 {
 		return
 	}
@@ -81,7 +81,7 @@ func (e *expiryTurn) goBy(keep, now int64) { e.keep, e.cutoff = keep, spans.Plus
 
 // offerVeil looks for rows that would be due to go, but for an undo. A job that drops no file has them hidden.
 func (e *expiryTurn) offerVeil(now int64) {
-	for span := range e.view.Jobs().VeilableSpans(e.table, e.view, now) {
+	for span := range e.view.Jobs().VeilableSpans(e.table, e.view.ForPlanning(), now) {
 		for file := range e.files(e.name, span) {
 			shown, shows := firstShown(&file, span)
 			if shows && !e.table.HidesAll(&file) && (file.Span.Max <= span.Max || shown < e.cutoff-hideAfter(e.keep)) {
@@ -97,16 +97,27 @@ func (e *expiryTurn) offerVeil(now int64) {
 // findStranded looks for the rows that were hidden before the retention was lengthened or cleared. They would
 // otherwise stay in their files for as long as those do.
 func (e *expiryTurn) findStranded(now int64) {
+	isDropped := map[model.ID]bool{}
 	for span := range e.view.Jobs().Stranded(e.table, now) {
 		for file := range e.files(e.name, span) {
-			if len(e.wide) == MaxRewrites {
+			if len(e.wide) == MaxRewrites || len(e.spent) == jobs.MaxFiles-MaxRewrites {
 				return
 			}
-			if slices.ContainsFunc(file.Expired, span.Overlaps) && (e.owns(file) || e.table.HidesAll(&file)) {
+			switch {
+			case isDropped[file.ID] || !slices.ContainsFunc(file.Expired, span.Overlaps):
+			case e.table.HidesAll(&file):
+				e.spent, isDropped[file.ID] = append(e.spent, file), true
+			case e.owns(file):
 				e.addWide(file)
 			}
 		}
 	}
+}
+
+// handOver gives the rewrites of the table what is to be dropped or trimmed, and reports whether there is any.
+func (e *expiryTurn) handOver() bool {
+	e.trim(e.name, slices.Concat(e.spent, e.wide))
+	return len(e.spent)+len(e.wide) > 0
 }
 
 func (e *expiryTurn) addWide(file model.File) {
