@@ -91,7 +91,22 @@ func newRestore(cfg Config, watcher *watcher) *Restore {
 
 // Plan works out a restore, and then waits until the cluster is known to have stopped. So a request
 // that cannot be met fails before the wait. It only reads, and so harms no cluster that is still running.
+//
+// Writers that have just lost their majority still tell the bucket what they had saved before. The plan is then out of date, and is made again.
 func Plan(ctx context.Context, cfg Config, request Request) (*Restore, error) {
+	for attempt := 1; ; attempt++ {
+		r, err := planOnce(ctx, cfg, request)
+		outdated := errors.Is(err, errLateLog) || err == nil && r.Alive && r.watcher.hasSettled(ctx, request.From)
+		if !outdated || attempt == mostPlans {
+			return r, err
+		}
+		cfg.say("The old writers have only just told the bucket how far they came, so the restore is worked out again.")
+	}
+}
+
+const mostPlans = 3
+
+func planOnce(ctx context.Context, cfg Config, request Request) (*Restore, error) {
 	if request.From != nil && (!request.ToTime.IsZero() || request.To != 0 && request.To != request.From.State.Position().Index) {
 		return nil, fmt.Errorf("the backup is of index %d, and cannot be restored to another", request.From.State.Position().Index)
 	}

@@ -57,6 +57,8 @@ type watcher struct {
 	answers answers
 	began   time.Time
 	roll    *roll
+	// looks counts those after the first.
+	looks int
 
 	addresses []string
 	// unheard are the addresses of the writers that only the bucket has spoken for.
@@ -79,9 +81,9 @@ func beginWatch(ctx context.Context, cfg Config, from *Backup) (w *watcher, err 
 // awaitStillness returns ErrAlive unless nothing has moved until the roll is closed, or for the watch's patience. That counts from the first look.
 func (w *watcher) awaitStillness(ctx context.Context) error {
 	var told time.Time
-	for looked := false; ; looked = true {
+	for w.looks = 1; ; w.looks++ {
 		left := w.Watch.Patience - w.Runtime.Now().Sub(w.began)
-		if left > w.Watch.Quiet && looked && w.Runtime.Now().Sub(told) >= progressInterval {
+		if left > w.Watch.Quiet && w.looks > 1 && w.Runtime.Now().Sub(told) >= progressInterval {
 			told = w.Runtime.Now()
 			w.say("Making sure that the cluster has stopped, since %s: %v to go.", w.roll.doubt(), left.Round(time.Second))
 		}
@@ -100,6 +102,22 @@ func (w *watcher) awaitStillness(ctx context.Context) error {
 			return nil
 		}
 	}
+}
+
+// settlingLooks cover the time for which writers go on writing to the bucket after they have lost their majority.
+const settlingLooks = 2
+
+// hasSettled follows ErrAlive. It reports whether that came early in the watch, and the cluster has stood still for one look since.
+func (w *watcher) hasSettled(ctx context.Context, from *Backup) bool {
+	if w.looks > settlingLooks {
+		return false
+	}
+	again, err := beginWatch(ctx, w.Config, from)
+	if err != nil || w.Runtime.Sleep(ctx, w.Watch.Quiet) != nil {
+		return false
+	}
+	_, _, err = again.look(ctx)
+	return err == nil
 }
 
 func (w *watcher) runs(address string) bool { return w.answers.runs(address, w.traces.cluster) }
@@ -122,24 +140,33 @@ func (w *watcher) checkNoneWoke(ctx context.Context) error {
 	return nil
 }
 
-// checkStill fails if the old cluster has committed anything since the first look.
-func (w *watcher) checkStill(ctx context.Context) error {
+// look fails if the old cluster has committed anything since the first look.
+func (w *watcher) look(ctx context.Context) ([]discovery.Witness, answers, error) {
 	now, err := readRecords(ctx, w.Config)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	if now.claim.Epoch > w.traces.epoch {
-		return errOtherRestore
+		return nil, nil, errOtherRestore
 	}
 	grown, err := w.traces.chain(w.Config, w.traces.epoch).HasGrown(ctx, w.traces.end)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	answers := w.askAll(ctx)
 	if grown || now.reached.Index != w.traces.reached.Index || now.headETag != w.traces.headETag || answers.movedSince(w.answers, w.traces.cluster) {
-		return ErrAlive
+		return nil, nil, ErrAlive
 	}
-	if err := w.hearRoll(now.witnesses, answers); err != nil {
+	return now.witnesses, answers, nil
+}
+
+// checkStill looks, and notes what the writers have said.
+func (w *watcher) checkStill(ctx context.Context) error {
+	witnesses, answers, err := w.look(ctx)
+	if err != nil {
+		return err
+	}
+	if err := w.hearRoll(witnesses, answers); err != nil {
 		return err
 	}
 	w.unheard = []string{}

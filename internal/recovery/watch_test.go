@@ -46,7 +46,7 @@ func TestAStillWitnessDoesNotShowThatAClusterHasStopped(t *testing.T) {
 		checkpoint bool // the leader swaps the head after 30 s
 		want       string
 	}{
-		"it applies changes":               {place: "s3://prod/k/ at http://other-route", ask: applying("test"), want: "alive true, unheard [], after 3s"},
+		"it applies changes":               {place: "s3://prod/k/ at http://other-route", ask: applying("test"), want: "alive true, unheard [], after 6s"},
 		"nothing runs there":               {place: "s3://prod/k/", ask: says("", nil), want: "alive false, unheard [], after 45s"},
 		"it ran on this machine":           {place: "s3://prod/k/", directory: machine.Locate("."), ask: says("", nil), want: "alive false, unheard [], after 45s"},
 		"it ran on another machine":        {place: "s3://prod/k/", directory: "0123456789abcdef-1-2", ask: says("", nil), want: "alive false, unheard [w1], after 45s"},
@@ -146,6 +146,20 @@ func TestAnArchiveThatGrowsShowsThatTheClusterLives(t *testing.T) {
 		if !must(recovery.Plan(t.Context(), watching(r.store, watch), recovery.Request{})).Alive {
 			t.Error("it is taken for dead")
 		}
+	})
+}
+
+// The writer that is left archives its last entries as the restore begins.
+func TestARestoreJustAfterACrashHasWhatWasStillOnItsWayToTheBucket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin(t)
+		r.checkpoint(t)
+		r.save(t, at(1))
+		time.AfterFunc(time.Second, func() { r.archive(t) })
+		watch := recovery.NewWatch(bucket.Place{})
+		watch.Ask = nil
+		restore := must(recovery.Plan(t.Context(), watching(r.store, watch), recovery.Request{}))
+		r.apply(t, restore, recovery.Options{}).shows(t, 1)
 	})
 }
 

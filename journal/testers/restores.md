@@ -27,7 +27,6 @@ The tests are in `internal/recovery/directories_test.go`, `internal/cli/restore_
 ## What was left
 
 - A survivor that is paused, or whose log has one damaged batch, gives no log. The restore names it, and loses the last few commits that it holds. So does a restore at level 6 with no `--dir`.
-- Just after a crash or a start, a writer with no majority can make the restore say that the cluster is still saving changes. A second run passes.
 - If a restore has named files whose objects are lost, a second one before any writer starts refuses them, as it would in a copy. The first has deleted the witnesses that tell the two apart.
 
 ## A wrong guess
