@@ -76,16 +76,20 @@ func (r *region) checkObjects(store *bucket.Memory, view *state.View) {
 // rehearsePromotion promotes a copy of the standby as it is at this instant, with the old bucket lost. It takes no simulated time.
 func (r *region) rehearsePromotion() {
 	store := r.store.Clone()
-	outcome, err := promote(mirror.Config{
-		Runtime: machine.System(), Logger: slog.New(slog.DiscardHandler),
-		Primary: mirror.Side{Store: bucket.NewMemory(r.trueTime), Place: primaryPlace}, Standby: mirror.Side{Store: store, Place: standbyPlace},
-	}, true)
+	outcome, err := r.promoteAlone(store)
 	if err != nil {
 		r.violate(Standby, "a promotion of the standby, which had index %d, fails: %v", r.shown, err)
 		return
 	}
 	r.Reached["a promotion is rehearsed"]++
 	r.checkFirstState(&outcome.Report, store)
+}
+
+func (r *region) promoteAlone(standby *bucket.Memory) (mirror.Outcome, error) {
+	return promote(mirror.Config{
+		Runtime: machine.System(), Logger: slog.New(slog.DiscardHandler),
+		Primary: mirror.Side{Store: bucket.NewMemory(r.trueTime), Place: primaryPlace}, Standby: mirror.Side{Store: standby, Place: standbyPlace},
+	}, true)
 }
 
 // checkFirstState demands that a promoted cluster begins with the files that the old one had at some index, and can read them.

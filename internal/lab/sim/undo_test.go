@@ -2,16 +2,21 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -113,4 +118,67 @@ func TestAnOrderThatTheArchiveLacksIsNotFinal(t *testing.T) {
 	s.Send(s.Leader(), s.NewUndo(mistake))
 	s.Await("the undo is saved", time.Second, func() bool { return s.View().Jobs().LastSwitch() != 0 })
 	s.checkTable(s.View(), looseTable)
+}
+
+// standbyOf gives a cluster a standby, whose mirror is killed, paused and cut off until the region is quiet.
+func standbyOf(s *Script) *region {
+	r := &region{scenario: &scenario{Cluster: s.Cluster}, store: bucket.NewMemory(s.trueTime), latency: 20 * time.Millisecond}
+	r.addStandby()
+	s.Await("the standby is added", 5*time.Second, r.isAdded)
+	r.mirrors = append(r.mirrors, r.newOutpost("mirror"))
+	r.keepRunning(r.mirrors[0])
+	r.strikeMirrors()
+	return r
+}
+
+// Merges carry the hidden rows into new objects, and the old ones are deleted in both buckets. The mistake is undone
+// before the region is lost, or else in the promoted cluster.
+func TestAMistakeIsUndoneBesideAStandby(t *testing.T) {
+	need.Long(t)
+	InSeeds(t, 8, func(t *testing.T, seed uint64) {
+		s := Start(t, Config{Seed: seed, Writers: 3, Compactors: 1, Settings: roster.Settings{Horizon: 10 * time.Second, Grace: time.Second, UndoWindow: time.Hour}})
+		r := standbyOf(s)
+		write := func() {
+			for range 30 {
+				s.Send(s.Leader(), s.NewWrite()).Succeeds(5 * time.Second)
+			}
+		}
+		write()
+		mistake := s.Send(s.Leader(), s.NewMistake()).Succeeds(5 * time.Second).Index
+		write()
+		s.Await("a merge has carried hidden rows", time.Minute, func() bool {
+			return slices.ContainsFunc(filesOf(s.View(), looseTable), func(f model.File) bool { return f.Cleaned != 0 })
+		})
+		s.Run(20 * time.Second)
+		undo, undoneBefore := s.NewUndo(mistake), seed%2 == 1
+		if undoneBefore {
+			s.Send(s.Leader(), undo).Succeeds(5 * time.Second)
+		}
+		r.quiet = true
+		r.demandCatchingUp()
+
+		promoted, store := r.promoteACopy(t)
+		if !undoneBefore {
+			at := promoted.Position()
+			if err := promoted.Apply(state.Entry{Index: at.Index + 1, Term: at.Term, Data: undo.Command}).Err(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		want := maps.Clone(s.data.rows[looseTable])
+		maps.Copy(want, s.data.regretted)
+		rows, err := readRows(t.Context(), store, filesOf(promoted.View(), looseTable))
+		if err != nil || len(rows) != len(want) || slices.ContainsFunc(rows, func(r row) bool { return !want[r] }) {
+			t.Errorf("the promoted cluster shows %d rows of %d: %v", len(rows), len(want), err)
+		}
+	})
+}
+
+// promoteACopy returns the first state and the bucket of a cluster that has lost the old region.
+func (r *region) promoteACopy(t *testing.T) (*state.State, *bucket.Memory) {
+	store := r.store.Clone()
+	outcome, err := r.promoteAlone(store)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return must(checkpoint.LoadKey(t.Context(), machine.System(), store, outcome.Seed)), store
 }
