@@ -229,7 +229,11 @@ func withOldMeans(t *testing.T) withOldData {
 func TestARepeatedFinishPrintsTheVouchesThatAreLeft(t *testing.T) {
 	o := withOldMeans(t)
 	o.finish().expect(t, 0, "keelson policy vouch wind --from")
-	known.Bug(t, o.finish().is(0, "keelson policy vouch wind --from"))
+	_, command, _ := strings.Cut(o.finish().expect(t, 0, "already", "keelson policy vouch wind --from").out, "  keelson ")
+	o.keelson(strings.Fields(command)...)
+	if said := o.finish().expect(t, 0).out; strings.Contains(said, "vouch") {
+		t.Errorf("after the vouch it says:\n%s", said)
+	}
 }
 
 func TestAnOldMeanIsRefusedUntilTheVouchThatTheFinishPrints(t *testing.T) {

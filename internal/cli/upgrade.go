@@ -99,7 +99,10 @@ func (c *upgradeFinish) Run(ctx context.Context, s *session) error {
 	case err != nil:
 		return fmt.Errorf("the outcome is unknown, and the command is safe to run again: %w", err)
 	case finished.Level == upgrade.Level:
-		return s.showf(finished, "The cluster is already at level %d.", finished.Level)
+		return s.show(finished, func() {
+			fmt.Fprintf(s.Out, "The cluster is already at level %d.\n", finished.Level)
+			s.adviseVouching(finished.Doubted)
+		})
 	}
 	return s.show(finished, func() {
 		fmt.Fprintf(s.Out, "The cluster is at level %d, from index %d.\n", finished.Level, finished.Index)

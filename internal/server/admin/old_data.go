@@ -2,34 +2,32 @@ package admin
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"strings"
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// certifyOldData refuses until all that levels below 6 have left is known to be sound. It returns the spans that the raise
-// will doubt, since only an operator can know about those.
-func (s Cluster) certifyOldData(ctx context.Context) (doubted []*api.DoubtedSpan, _ error) {
+// certifyOldData refuses until all that levels below 6 have left is known to be sound.
+func (s Cluster) certifyOldData(ctx context.Context) error {
 	if view := s.node.Replica().View(); view.Level() == level.Newest || !view.MayHoldOldData() {
-		return nil, nil
+		return nil
 	}
 	obstacles, err := s.node.CertifyOldData(ctx)
-	if err != nil {
-		return nil, err
+	if err == nil && len(obstacles) > 0 {
+		return model.Refuse(model.Precondition, "the cluster cannot rise to level %d yet:\n  %s", level.Newest, strings.Join(obstacles, "\n  "))
 	}
-	if len(obstacles) > 0 {
-		return nil, model.Refuse(model.Precondition, "the cluster cannot rise to level %d yet:\n  %s", level.Newest, strings.Join(obstacles, "\n  "))
-	}
-	view := s.node.Replica().View()
-	vouchable := view.Jobs().Vouchable(view.OldDoubts())
-	for _, table := range slices.Sorted(maps.Keys(vouchable)) {
-		for _, span := range vouchable[table] {
-			doubted = append(doubted, &api.DoubtedSpan{Table: table, MinTime: api.TimeOf(span.Min), MaxTime: api.TimeOf(span.Max)})
+	return err
+}
+
+// doubtedIn returns the spans that the raise has doubted, and that nobody has vouched for. Only an operator can know about those.
+func doubtedIn(view *state.View) (doubted []*api.DoubtedSpan) {
+	for _, t := range view.Jobs().SortedTables() {
+		for span := range t.Vouchable() {
+			doubted = append(doubted, &api.DoubtedSpan{Table: t.Name, MinTime: api.TimeOf(span.Min), MaxTime: api.TimeOf(span.Max)})
 		}
 	}
-	return doubted, nil
+	return doubted
 }

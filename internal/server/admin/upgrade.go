@@ -29,7 +29,6 @@ func (s Cluster) FinishUpgrade(ctx context.Context, _ *connect.Request[api.Finis
 	if self := s.node.Status().Self; self.Role != model.Writer {
 		return nil, model.Refuse(model.Unreachable, "%s is a %s, and only a writer can finish an upgrade", self.Name, self.Role)
 	}
-	var doubted []*api.DoubtedSpan
 	view := s.node.Replica().View()
 	if view == nil || view.Level() < level.Newest {
 		if err := s.awaitSupport(ctx); err != nil {
@@ -38,8 +37,7 @@ func (s Cluster) FinishUpgrade(ctx context.Context, _ *connect.Request[api.Finis
 		if _, _, err := s.node.Read(ctx, model.Freshness{Linearizable: true}); err != nil { // The data is judged as it is now.
 			return nil, err
 		}
-		var err error
-		if doubted, err = s.certifyOldData(ctx); err != nil {
+		if err := s.certifyOldData(ctx); err != nil {
 			return nil, err
 		}
 		at, err := s.node.Propose(ctx, state.EncodeRaise(level.Newest))
@@ -58,7 +56,7 @@ func (s Cluster) FinishUpgrade(ctx context.Context, _ *connect.Request[api.Finis
 			return nil, fmt.Errorf("the cluster is at level %d, but its archive has not begun; `keelson status` says why: %w", view.Level(), err)
 		}
 	}
-	return connect.NewResponse(&api.FinishUpgradeResponse{Level: uint32(view.Level()), Index: view.Roster().Raised, Doubted: doubted}), nil
+	return connect.NewResponse(&api.FinishUpgradeResponse{Level: uint32(view.Level()), Index: view.Roster().Raised, Doubted: doubtedIn(view)}), nil
 }
 
 // awaitSupport refuses unless every voter, and every other member that is live, supports the newest level.

@@ -3587,6 +3587,8 @@ type TableRecord struct {
 	OldCopy bool `protobuf:"varint,470,opt,name=old_copy,json=oldCopy,proto3" json:"old_copy,omitempty"`
 	// From level 7: its windows that may have counted strings as zeros.
 	TextsUnknown []*Stretch `protobuf:"bytes,475,rep,name=texts_unknown,json=textsUnknown,proto3" json:"texts_unknown,omitempty"`
+	// From level 7: where a vouch for this raw table would end doubts that the raise has put on its rollups.
+	Vouchable []*Stretch `protobuf:"bytes,476,rep,name=vouchable,proto3" json:"vouchable,omitempty"`
 	// From level 7: the indexes of the revocable orders that later entries on this table must be held against.
 	Guards []uint64 `protobuf:"varint,490,rep,packed,name=guards,proto3" json:"guards,omitempty"`
 	// Where reads hide rows that are past its retention, and that an undo may need.
@@ -3791,6 +3793,13 @@ func (x *TableRecord) GetOldCopy() bool {
 func (x *TableRecord) GetTextsUnknown() []*Stretch {
 	if x != nil {
 		return x.TextsUnknown
+	}
+	return nil
+}
+
+func (x *TableRecord) GetVouchable() []*Stretch {
+	if x != nil {
+		return x.Vouchable
 	}
 	return nil
 }
@@ -6678,7 +6687,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\r_table_chunks\"A\n" +
 	"\n" +
 	"TableChunk\x123\n" +
-	"\x06tables\x18\x01 \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06tables\"\xe4\b\n" +
+	"\x06tables\x18\x01 \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06tables\"\x9c\t\n" +
 	"\vTableRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
 	"\tretention\x18\x02 \x01(\v2\x16.keelson.log.v1.PolicyR\tretention\x123\n" +
@@ -6704,7 +6713,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x11rewrote_originals\x18\xb8\x03 \x01(\bR\x10rewroteOriginals\x124\n" +
 	"\bremovals\x18\xb9\x03 \x03(\v2\x17.keelson.log.v1.StretchR\bremovals\x12\x1a\n" +
 	"\bold_copy\x18\xd6\x03 \x01(\bR\aoldCopy\x12=\n" +
-	"\rtexts_unknown\x18\xdb\x03 \x03(\v2\x17.keelson.log.v1.StretchR\ftextsUnknown\x12\x17\n" +
+	"\rtexts_unknown\x18\xdb\x03 \x03(\v2\x17.keelson.log.v1.StretchR\ftextsUnknown\x126\n" +
+	"\tvouchable\x18\xdc\x03 \x03(\v2\x17.keelson.log.v1.StretchR\tvouchable\x12\x17\n" +
 	"\x06guards\x18\xea\x03 \x03(\x04R\x06guards\x120\n" +
 	"\x06veiled\x18\xeb\x03 \x03(\v2\x17.keelson.log.v1.StretchR\x06veiled\x12\x1b\n" +
 	"\breleased\x18\xec\x03 \x01(\x03R\breleased\"\xd4\x01\n" +
@@ -7016,54 +7026,55 @@ var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	26,  // 85: keelson.log.v1.TableRecord.schema:type_name -> keelson.log.v1.TableSchema
 	30,  // 86: keelson.log.v1.TableRecord.removals:type_name -> keelson.log.v1.Stretch
 	30,  // 87: keelson.log.v1.TableRecord.texts_unknown:type_name -> keelson.log.v1.Stretch
-	30,  // 88: keelson.log.v1.TableRecord.veiled:type_name -> keelson.log.v1.Stretch
-	7,   // 89: keelson.log.v1.TableSchema.undescribed:type_name -> keelson.log.v1.Span
-	11,  // 90: keelson.log.v1.StandingDelete.delete:type_name -> keelson.log.v1.RowDelete
-	30,  // 91: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
-	9,   // 92: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
-	30,  // 93: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
-	30,  // 94: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
-	30,  // 95: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
-	30,  // 96: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
-	30,  // 97: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
-	30,  // 98: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
-	30,  // 99: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
-	30,  // 100: keelson.log.v1.RollupRecord.surplus:type_name -> keelson.log.v1.Stretch
-	30,  // 101: keelson.log.v1.RollupRecord.dropped:type_name -> keelson.log.v1.Stretch
-	11,  // 102: keelson.log.v1.RollupRecord.surplus_of:type_name -> keelson.log.v1.RowDelete
-	30,  // 103: keelson.log.v1.RollupRecord.thinned:type_name -> keelson.log.v1.Stretch
-	8,   // 104: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
-	9,   // 105: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
-	9,   // 106: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
-	11,  // 107: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
-	30,  // 108: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
-	30,  // 109: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
-	30,  // 110: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
-	52,  // 111: keelson.log.v1.UndoStep.freeze:type_name -> keelson.log.v1.UndoStep.Freeze
-	53,  // 112: keelson.log.v1.UndoStep.stage:type_name -> keelson.log.v1.UndoStep.Stage
-	54,  // 113: keelson.log.v1.UndoStep.switch:type_name -> keelson.log.v1.UndoStep.Switch
-	51,  // 114: keelson.log.v1.UndoStep.extend:type_name -> keelson.log.v1.UndoStep.Extend
-	3,   // 115: keelson.log.v1.PendingUndo.phase:type_name -> keelson.log.v1.PendingUndo.Phase
-	55,  // 116: keelson.log.v1.Undone.tables:type_name -> keelson.log.v1.Undone.Table
-	57,  // 117: keelson.log.v1.Undone.overtaken:type_name -> keelson.log.v1.Undone.Write
-	66,  // 118: keelson.log.v1.JobsCommand.Note.originals:type_name -> keelson.log.v1.OriginalsCheck
-	16,  // 119: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
-	7,   // 120: keelson.log.v1.DeleteRecord.Rollup.kept:type_name -> keelson.log.v1.Span
-	8,   // 121: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
-	25,  // 122: keelson.log.v1.UndoStep.Switch.tables:type_name -> keelson.log.v1.TableRecord
-	12,  // 123: keelson.log.v1.UndoStep.Switch.erasures:type_name -> keelson.log.v1.Erasure
-	27,  // 124: keelson.log.v1.UndoStep.Switch.standing:type_name -> keelson.log.v1.StandingDelete
-	5,   // 125: keelson.log.v1.UndoStep.Switch.order:type_name -> keelson.log.v1.Order
-	56,  // 126: keelson.log.v1.Undone.Table.returned:type_name -> keelson.log.v1.Undone.Files
-	56,  // 127: keelson.log.v1.Undone.Table.withdrawn:type_name -> keelson.log.v1.Undone.Files
-	56,  // 128: keelson.log.v1.Undone.Table.uncovered:type_name -> keelson.log.v1.Undone.Files
-	56,  // 129: keelson.log.v1.Undone.Table.expiring:type_name -> keelson.log.v1.Undone.Files
-	7,   // 130: keelson.log.v1.Undone.Write.span:type_name -> keelson.log.v1.Span
-	131, // [131:131] is the sub-list for method output_type
-	131, // [131:131] is the sub-list for method input_type
-	131, // [131:131] is the sub-list for extension type_name
-	131, // [131:131] is the sub-list for extension extendee
-	0,   // [0:131] is the sub-list for field type_name
+	30,  // 88: keelson.log.v1.TableRecord.vouchable:type_name -> keelson.log.v1.Stretch
+	30,  // 89: keelson.log.v1.TableRecord.veiled:type_name -> keelson.log.v1.Stretch
+	7,   // 90: keelson.log.v1.TableSchema.undescribed:type_name -> keelson.log.v1.Span
+	11,  // 91: keelson.log.v1.StandingDelete.delete:type_name -> keelson.log.v1.RowDelete
+	30,  // 92: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
+	9,   // 93: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
+	30,  // 94: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
+	30,  // 95: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
+	30,  // 96: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
+	30,  // 97: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
+	30,  // 98: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
+	30,  // 99: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
+	30,  // 100: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
+	30,  // 101: keelson.log.v1.RollupRecord.surplus:type_name -> keelson.log.v1.Stretch
+	30,  // 102: keelson.log.v1.RollupRecord.dropped:type_name -> keelson.log.v1.Stretch
+	11,  // 103: keelson.log.v1.RollupRecord.surplus_of:type_name -> keelson.log.v1.RowDelete
+	30,  // 104: keelson.log.v1.RollupRecord.thinned:type_name -> keelson.log.v1.Stretch
+	8,   // 105: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
+	9,   // 106: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
+	9,   // 107: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
+	11,  // 108: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
+	30,  // 109: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
+	30,  // 110: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
+	30,  // 111: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
+	52,  // 112: keelson.log.v1.UndoStep.freeze:type_name -> keelson.log.v1.UndoStep.Freeze
+	53,  // 113: keelson.log.v1.UndoStep.stage:type_name -> keelson.log.v1.UndoStep.Stage
+	54,  // 114: keelson.log.v1.UndoStep.switch:type_name -> keelson.log.v1.UndoStep.Switch
+	51,  // 115: keelson.log.v1.UndoStep.extend:type_name -> keelson.log.v1.UndoStep.Extend
+	3,   // 116: keelson.log.v1.PendingUndo.phase:type_name -> keelson.log.v1.PendingUndo.Phase
+	55,  // 117: keelson.log.v1.Undone.tables:type_name -> keelson.log.v1.Undone.Table
+	57,  // 118: keelson.log.v1.Undone.overtaken:type_name -> keelson.log.v1.Undone.Write
+	66,  // 119: keelson.log.v1.JobsCommand.Note.originals:type_name -> keelson.log.v1.OriginalsCheck
+	16,  // 120: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
+	7,   // 121: keelson.log.v1.DeleteRecord.Rollup.kept:type_name -> keelson.log.v1.Span
+	8,   // 122: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
+	25,  // 123: keelson.log.v1.UndoStep.Switch.tables:type_name -> keelson.log.v1.TableRecord
+	12,  // 124: keelson.log.v1.UndoStep.Switch.erasures:type_name -> keelson.log.v1.Erasure
+	27,  // 125: keelson.log.v1.UndoStep.Switch.standing:type_name -> keelson.log.v1.StandingDelete
+	5,   // 126: keelson.log.v1.UndoStep.Switch.order:type_name -> keelson.log.v1.Order
+	56,  // 127: keelson.log.v1.Undone.Table.returned:type_name -> keelson.log.v1.Undone.Files
+	56,  // 128: keelson.log.v1.Undone.Table.withdrawn:type_name -> keelson.log.v1.Undone.Files
+	56,  // 129: keelson.log.v1.Undone.Table.uncovered:type_name -> keelson.log.v1.Undone.Files
+	56,  // 130: keelson.log.v1.Undone.Table.expiring:type_name -> keelson.log.v1.Undone.Files
+	7,   // 131: keelson.log.v1.Undone.Write.span:type_name -> keelson.log.v1.Span
+	132, // [132:132] is the sub-list for method output_type
+	132, // [132:132] is the sub-list for method input_type
+	132, // [132:132] is the sub-list for extension type_name
+	132, // [132:132] is the sub-list for extension extendee
+	0,   // [0:132] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_jobs_proto_init() }

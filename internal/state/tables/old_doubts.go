@@ -83,12 +83,16 @@ func (v *View) mayBeSurplus(r *Tier, lostDeletes bool, files jobs.Lister) iter.S
 // MarkOldDoubts is for the raise to level 7.
 func (s *State) MarkOldDoubts(doubts []OldDoubt) {
 	s.textsUnknownUntil = s.roundedUntil
+	vouchable := s.vouchableAmong(doubts)
 	for _, doubt := range doubts {
 		if doubt.OfTexts {
 			s.edit(doubt.Table).textsUnknown.Add(doubt.Span)
 		} else {
 			s.markSurplus(s.Table(doubt.Table).Rollup, doubt.Span, nil)
 		}
+	}
+	for root, parts := range vouchable {
+		s.edit(root).vouchable = spans.TimelineOf(slices.Values(parts))
 	}
 }
 
@@ -106,6 +110,7 @@ func (s *State) noteOldWindows(table string, added []model.File) {
 
 // vouchForTexts takes an operator's word for a table and the rollups above it.
 func (s *State) vouchForTexts(table string, span model.Span) {
+	s.withdrawAdvice(table, span)
 	if s.Table(table).textsUnknown.Overlaps(span) {
 		s.edit(table).textsUnknown.Cut(span)
 	}
@@ -129,9 +134,18 @@ func (v *View) textsUnknownIn(table string, span model.Span) bool {
 	return root.textsUnknown.Overlaps(span)
 }
 
-// Vouchable returns, by raw table, the spans whose vouch ends some doubts. They leave out the windows that are known to
-// count deleted points, since a vouch would pass those too.
-func (v *View) Vouchable(doubts []OldDoubt) map[string][]model.Span {
+// Vouchable yields the spans of a raw table whose vouch would end doubts of the raise. They leave out the windows that are
+// known to count deleted points, since a vouch would pass those too.
+func (t *Table) Vouchable() iter.Seq[model.Span] { return t.vouchable.Spans(model.AllTime()) }
+
+// withdrawAdvice takes a span out of those, once it has been vouched for or must not be.
+func (s *State) withdrawAdvice(root string, span model.Span) {
+	if s.Table(root).vouchable.Overlaps(span) {
+		s.edit(root).vouchable.Cut(span)
+	}
+}
+
+func (v *View) vouchableAmong(doubts []OldDoubt) map[string][]model.Span {
 	hulls := map[string]model.Span{}
 	for _, doubt := range doubts {
 		root := v.Root(doubt.Table)

@@ -1,6 +1,7 @@
 package tables_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -15,9 +16,14 @@ import (
 // finishUpgrade converts the state and raises it to level 7. It returns what the finish advises to vouch for.
 func (p *planner) finishUpgrade() map[string][]model.Span {
 	p.raiseToSix()
-	vouchable := p.jobs().Vouchable(p.State.View().OldDoubts())
 	p.must(p.Apply(state.EncodeRaise(level.Seven)).Err())
 	p.must(p.jobs().Verify())
+	vouchable := map[string][]model.Span{}
+	for table := range p.jobs().Tables() {
+		if parts := slices.Collect(table.Vouchable()); len(parts) > 0 {
+			vouchable[table.Name] = parts
+		}
+	}
 	return vouchable
 }
 

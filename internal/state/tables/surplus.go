@@ -22,6 +22,7 @@ func (s *State) markSurplus(r *Tier, span model.Span, of windows.Series) {
 		return
 	}
 	s.windowsOf(r).Kept(span, of)
+	s.withdrawAdvice(s.Root(r.Into), r.align(span))
 	for above := range s.RollupsOf(r.Into) {
 		s.markSurplus(above, r.align(span), of)
 	}

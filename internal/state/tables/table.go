@@ -54,6 +54,8 @@ type Table struct {
 	oldCopy bool
 	// textsUnknown holds its windows that may have counted strings as zeros. See old_doubts.go.
 	textsUnknown spans.Timeline
+	// vouchable is a raw table's, as in Vouchable.
+	vouchable spans.Timeline
 
 	// guards is as in obstacles.go, and veiled and released as in veil.go.
 	guards   []uint64
@@ -94,7 +96,7 @@ func (s *State) edit(name string) *Table {
 		if t = new(*t); t.Name == "" {
 			t.Name = name
 		}
-		share(&t.expired, &t.gone, &t.unchecked, &t.untouched, &t.textsUnknown, &t.veiled)
+		share(&t.expired, &t.gone, &t.unchecked, &t.untouched, &t.textsUnknown, &t.vouchable, &t.veiled)
 		t.reserved = slices.Clone(t.reserved)
 		for i := range t.reserved {
 			t.reserved[i].windows.Share()
