@@ -15,13 +15,24 @@ import (
 // IsOldCopy may list all of a table's files.
 func (v *View) IsOldCopy(table string, files jobs.Lister) bool {
 	if v.mayBeOldCopy(table) {
+		dropped := v.droppedAsRollup(table)
 		for file := range files.Files(model.Selection{Table: table, Shard: new(model.RollupShard), Span: model.AllTime()}) {
-			if !v.Table(table).HidesAll(&file) {
+			if file.Seen() >= dropped && !v.Table(table).HidesAll(&file) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// droppedAsRollup returns the index of the last drop that can be undone and found the table a rollup, or zero. Its files from before that are no copy.
+func (v *View) droppedAsRollup(table string) (index uint64) {
+	for _, guard := range v.guardsOf(table) {
+		if dropsRollup(guard) && guard.Table == table {
+			index = guard.Index
+		}
+	}
+	return index
 }
 
 // CheckWindowsKnown refuses an old copy, and each rollup of one.
