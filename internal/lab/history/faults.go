@@ -48,7 +48,10 @@ func (p *player) raise(words) error {
 
 // barrage sends one delete after another, faster than a job can land. Those from before must still finish.
 func (p *player) barrage(w words) error {
-	before := p.cluster.replica.Position().Index
+	before := p.cluster.replica.View()
+	wasDue := func(d pendingDelete) bool {
+		return d.Index <= before.Position().Index && before.Jobs().Revocable(d.Index) == nil
+	}
 	_ = p.heal(w)
 	p.node.work.slow(300 * time.Millisecond)
 	for range 60 {
@@ -59,7 +62,7 @@ func (p *player) barrage(w words) error {
 	}
 	files, err := p.node.files(w[0])
 	for _, f := range files {
-		if !isForeign(f) && slices.ContainsFunc(f.PendingDeletes, func(d pendingDelete) bool { return d.Index <= before && p.isDue(d) }) {
+		if !isForeign(f) && slices.ContainsFunc(f.PendingDeletes, wasDue) {
 			return fmt.Errorf("%s never finishes a delete while others keep coming", w[0])
 		}
 	}

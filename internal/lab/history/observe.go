@@ -19,10 +19,10 @@ const (
 
 // observe holds every table against the model. It takes no fake time, so it sees one state.
 func (p *player) observe() error {
-	if p.regrets != nil {
+	synctest.Wait()
+	if p.tellRevocable(); p.regrets != nil {
 		return p.observeBeyond(p.regrets.reached, p.regrets.links)
 	}
-	synctest.Wait()
 	p.model.Lag = max(0, time.Since(time.Unix(0, p.cluster.replica.View().Clock().Now)))
 	for _, table := range p.model.Tables() {
 		sight, err := p.look(table)

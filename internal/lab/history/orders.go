@@ -157,7 +157,7 @@ func (p *player) setRetention(w words) error {
 	if err := p.checkGuard(w[0], w.time(1)); err != nil {
 		return err
 	}
-	err := p.order("SetRetention", fields{"table": w[0], "keep": seconds(w.time(1))})
+	err := p.changeRetention("SetRetention", fields{"table": w[0], "keep": seconds(w.time(1))})
 	if err == nil {
 		p.model.SetRetention(w[0], w.time(1))
 	}
@@ -186,12 +186,12 @@ func (p *player) checkGuard(table string, keep time.Duration) error {
 
 func (p *player) switchPolicy(method string, to meaning.Status) func(words) error {
 	return func(w words) error {
-		request, tell := fields{"table": w[0], "kind": "retention"}, p.model.SwitchRetention
+		request, order, tell := fields{"table": w[0], "kind": "retention"}, p.changeRetention, p.model.SwitchRetention
 		if len(w) > 1 {
-			request["kind"], tell = "rollup", p.model.SwitchRollup
+			request["kind"], order, tell = "rollup", p.order, p.model.SwitchRollup
 			request["into"] = w[1]
 		}
-		err := p.order(method, request)
+		err := order(method, request)
 		if err == nil {
 			tell(w[len(w)-1], to)
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/history/meaning"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 )
 
 const (
@@ -109,7 +110,7 @@ func (p *player) makeMistake(w words) error {
 func (p *player) endRegrets() error {
 	objection := p.regrets.objection
 	for table := range p.regrets.reached {
-		p.model.Hide(table, meaning.Span{From: meaning.Always, To: meaning.Never})
+		p.model.Undo(table)
 	}
 	if p.regrets, p.skew, p.Reached[undoIsDone] = nil, 0, true; objection != nil {
 		return fmt.Errorf("the cluster took what the model cannot: %w", objection)
@@ -117,11 +118,16 @@ func (p *player) endRegrets() error {
 	return nil
 }
 
-// rollupLinks returns the source and the target of each of the cluster's rollups.
+// rollupLinks returns the source and the target of each of the cluster's rollups. One whose drop can be undone is still joined to its raw table.
 func (p *player) rollupLinks() (links [][2]string) {
 	for _, table := range p.model.Tables() {
 		for tier := range p.cluster.replica.View().Jobs().RollupsOf(table) {
 			links = append(links, [2]string{table, tier.Into})
+		}
+	}
+	for _, order := range p.cluster.replica.View().Jobs().Revocables() {
+		if order.Kind == logpb.Revocable_KIND_DROP {
+			links = append(links, [2]string{order.Tables[0], order.Table})
 		}
 	}
 	return links

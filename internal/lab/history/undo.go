@@ -90,7 +90,6 @@ func (d *drawer) changePolicyByMistake() {
 func (p *player) setWindow(w words) error {
 	p.cluster.setWindow(w.time(0))
 	p.cluster.tick(0)
-	p.model.Veils = true
 	return nil
 }
 
@@ -101,6 +100,24 @@ func (p *player) crowd(w words) error {
 		}
 	}
 	return nil
+}
+
+// tellRevocable takes the cluster's word for when an order is final. checkTooLate and the simulator hold it to that.
+func (p *player) tellRevocable() {
+	var indexes []uint64
+	for _, order := range p.cluster.replica.View().Jobs().Revocables() {
+		indexes = append(indexes, order.Index)
+	}
+	p.model.SetRevocable(indexes)
+}
+
+// changeRetention gives an order about that of a table.
+func (p *player) changeRetention(method string, request fields) error {
+	index, err := p.orderAt(method, request)
+	if err == nil {
+		p.model.Reprieve(request["table"].(string), index)
+	}
+	return err
 }
 
 func (p *player) hasWindow() bool { return p.cluster.replica.View().UndoWindow() > 0 }

@@ -178,8 +178,6 @@ func (t *table) change(to func(Point, *standing)) {
 
 // Model is what every table must hold.
 type Model struct {
-	// Veils is set if the cluster has an undo window.
-	Veils bool
 	// Lag is how far the cluster's time is behind, since that moves by ticks.
 	Lag Time
 
@@ -194,6 +192,9 @@ type Model struct {
 	disowning []*Model
 	// standing holds the deletes that restores have repeated on rollups which had yet to count their points.
 	standing []standingDelete
+	// reprieves is by index. veils is set if an order could be undone at any time since the last look, and hadRevocable if one can now.
+	reprieves           map[uint64]reprieve
+	veils, hadRevocable bool
 	// widenings counts the deletes that were allowed to widen.
 	widenings int
 	// now is the time of the last sight, and skew how far the writers' clocks are from it.

@@ -336,14 +336,25 @@ func (m *Model) halted(t *table, status Status) bool {
 	return slices.ContainsFunc(m.downward(t), func(below *table) bool { return !below.raw() && below.filling == status })
 }
 
-// Hide follows an undo, or a Reopen that can still be undone. The rollups above a table may lack points in the span until
+// Hide follows a Reopen that can still be undone. The rollups that it reaches may lack points in the span until
 // they have been made again, and must not claim to be whole there meanwhile.
 func (m *Model) Hide(name string, span Span) {
 	for _, t := range m.upward(m.table(name))[1:] {
-		t.change(func(p Point, s *standing) {
-			if t.row(p.Time).overlaps(span) && !m.halted(t, Cleared) {
-				s.shown = false
-			}
-		})
+		if !m.halted(t, Cleared) {
+			t.unshow(span)
+		}
 	}
+}
+
+// Undo is Hide for the undo of orders that have reached a table. A rollup above a cleared one may have made windows meanwhile too.
+func (m *Model) Undo(name string) {
+	for _, t := range m.upward(m.table(name))[1:] {
+		if t.filling != Cleared {
+			t.unshow(Span{Always, Never})
+		}
+	}
+}
+
+func (t *table) unshow(span Span) {
+	t.change(func(p Point, s *standing) { s.shown = s.shown && !t.row(p.Time).overlaps(span) })
 }

@@ -1,0 +1,74 @@
+package meaning
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// While an order can be undone, retention may only veil the raw points that it takes. Such a point shows again as soon as
+// the retention keeps it, or else never. It must do so if the order is a change of the retention, and the one before keeps it.
+
+// reprieve is a change of a raw table's retention that can be undone.
+type reprieve struct {
+	table  string
+	before retention
+	// points are those that the table showed at the change.
+	points map[Point]bool
+}
+
+// Reprieve comes just before the model is told of such a change, which was saved at an index.
+func (m *Model) Reprieve(name string, index uint64) {
+	t := m.table(name)
+	r := reprieve{name, retention{t.keep, t.expiring}, map[Point]bool{}}
+	for p, s := range t.points {
+		r.points[p] = s.shown && s.duty == owed
+	}
+	m.reprieves = maps.Clone(m.reprieves)
+	if m.reprieves == nil {
+		m.reprieves = map[uint64]reprieve{}
+	}
+	m.reprieves[index] = r
+}
+
+// SetRevocable names the orders that can be undone now. It comes before the tables are observed.
+func (m *Model) SetRevocable(indexes []uint64) {
+	m.veils, m.hadRevocable = m.hadRevocable || len(indexes) > 0, len(indexes) > 0
+	m.reprieves = maps.Clone(m.reprieves)
+	maps.DeleteFunc(m.reprieves, func(index uint64, _ reprieve) bool { return !slices.Contains(indexes, index) })
+}
+
+// judgeVeiled is for a raw point that retention has taken from view, just now or earlier. A rollup may yet count one that is veiled.
+func (m *Model) judgeVeiled(t *table, p Point, was, after standing, fault string) (standing, string) {
+	switch isVeiled := was.duty == free && !was.shown; {
+	case was.duty == barred:
+	case was.duty != free:
+		if m.veils {
+			after.duty = free
+		}
+	case isVeiled && after.shown && !m.mayKeep(t, p, t.cutoff(m.now-m.Lag)):
+		fault = fmt.Sprintf("shows %v again, which is past its retention", p)
+	case after.shown:
+		after = standing{duty: owed, shown: true}
+	case p.Time < t.cutoff(m.now):
+	case m.isReprieved(t, p):
+		fault = fmt.Sprintf("does not show %v again, which an undo of its retention would have brought back", p)
+	default:
+		after.duty = barred
+	}
+	return after, fault
+}
+
+// mayKeep allows for the windows above a point, since retention cuts none.
+func (m *Model) mayKeep(t *table, p Point, cutoff Time) bool {
+	return slices.ContainsFunc(m.upward(t), func(above *table) bool { return above.row(p.Time).To > cutoff })
+}
+
+func (m *Model) isReprieved(t *table, p Point) bool {
+	for _, r := range m.reprieves {
+		if r.table == t.name && r.points[p] && (r.before.status != Active || m.now+max(m.skew, 0)-p.Time <= r.before.keep) {
+			return true
+		}
+	}
+	return false
+}
