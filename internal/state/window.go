@@ -16,14 +16,19 @@ func (s *State) countDownWindows(tick *logpb.Tick) {
 	if tick.ArchivedThrough == nil {
 		return
 	}
+	if s.age == 0 {
+		s.jobs.SetWindows(s.settings.UndoWindow)
+	}
 	s.age = time.Duration(spans.Plus(int64(s.age), max(1, tick.GetElapsed())))
 	s.jobs.CountDown(s.age, tick.GetArchivedThrough(), s.env())
 }
 
-// undoWindow errs on the long side until a tick has brought the writers' setting.
+// untoldWindow is that of an order before the first tick of level 7. That brings the writers' setting, and gives it to the order.
+const untoldWindow = time.Nanosecond
+
 func undoWindow(settings roster.Settings, age time.Duration) time.Duration {
 	if age == 0 {
-		return roster.DefaultUndoWindow
+		return untoldWindow
 	}
 	return settings.UndoWindow
 }

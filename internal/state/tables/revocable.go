@@ -235,6 +235,13 @@ func (v *View) saveBefore(record *logpb.Revocable) {
 	record.Standing = cow.Without(v.standing, func(d *logpb.StandingDelete) bool { return !slices.Contains(record.Tables, d.Root) })
 }
 
+// SetWindows gives every order a window, before any has begun to count down.
+func (s *State) SetWindows(window time.Duration) {
+	for _, record := range s.revocables {
+		s.amend(record.Index).Window = int64(window)
+	}
+}
+
 // CountDown takes the cluster's age after a tick, and the last index that the archive has. An order's window begins with
 // the first tick after it, since that one has counted time from before.
 func (s *State) CountDown(age time.Duration, archived uint64, env jobs.Env) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 )
@@ -68,4 +69,18 @@ func TestAnOrderIsBlockedOnlyByWhatCannotBeUndone(t *testing.T) {
 	p.equal("before a drop that can be undone", blocker(first), "")
 	p.must(p.order(&logpb.Order{Action: &logpb.Order_Finalize{Finalize: drop}}))
 	p.equal("before one that is final", blocker(first), `the order "drop" on table "raw"`)
+}
+
+func TestAnOrderJustAfterTheFinishGetsTheWritersWindow(t *testing.T) {
+	for _, window := range []time.Duration{0, 30 * day} {
+		p := plannerAt(t, level.Six)
+		p.UndoWindow = window
+		p.Upgrade()
+		mistake := p.mistake(&logpb.Order{Table: "raw", Action: &logpb.Order_Drop{Drop: p.ID().Bytes()}})
+		p.Pass(0)
+		p.Pass(window * 9 / 10)
+		p.equal("it can be undone near the end of its window", p.jobs().Revocable(mistake) != nil, window > 0)
+		p.Pass(window / 10)
+		p.equal("it can be undone after that", p.jobs().Revocable(mistake) != nil, false)
+	}
 }
