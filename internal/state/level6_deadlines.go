@@ -31,10 +31,9 @@ func (v *View) allLapsedThrough(order *logpb.Order) bool {
 	return v.graceEnd(order) == 0 && !mayLead && !v.extensions.anyBefore(order.Index)
 }
 
-// An order's deadline goes by the writers' clocks. If those were over leastLead ahead of destructive time, they may have been
-// fast, and the deadline lies beyond the grace. It is kept all the same, for up to longestLead more. If they are then set
-// back, which shows that they were fast, the order gets an extension.
-const leastLead, longestLead = 3 * time.Second, time.Hour
+// An order's deadline goes by the writers' clocks. If those were ahead of destructive time, the deadline lies beyond the grace. It is
+// kept all the same, for up to longestLead more. If they are then set back, which shows that they were fast, the order gets an extension.
+const longestLead = time.Hour
 
 // graceOf returns the shorter one, since a longer grace brings back nothing that the earlier one let go.
 func graceOf(order *logpb.Order, settings roster.Settings) time.Duration {

@@ -16,8 +16,7 @@ const (
 	longestExtension = 7 * 24 * time.Hour
 )
 
-// extension lets an order be undone beyond its grace. It counts down as a grace does, and until it ends the leader
-// collects nothing that was buried after the order: see View.PromisedSince.
+// extension lets an order be undone beyond its grace. It counts down as a grace does.
 type extension struct {
 	order uint64
 	left  time.Duration

@@ -14,7 +14,7 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// An undo on a live cluster brings in the result of a Redo. Over many entries the catalog comes to hold the files of both
+// An undo on a live cluster of level 6 brings in the result of a replay without the mistake. Over many entries the catalog comes to hold the files of both
 // histories, with a mark on those that only one has. One entry then replaces the tables' records, and hides the other mark.
 
 // tidyReads bounds the records that one entry reads in search of hidden ones.

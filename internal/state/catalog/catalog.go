@@ -28,9 +28,6 @@ func (c *Catalog) Begin(index uint64) {
 	c.edits = c.edits[:0]
 }
 
-// Index returns the last that was given to Begin, or else that at which the catalog was loaded.
-func (c *Catalog) Index() uint64 { return c.files.Stamp }
-
 // Edits returns what has changed since Begin. The next Begin overwrites it.
 func (c *Catalog) Edits() Edits { return c.edits }
 

@@ -44,18 +44,6 @@ func newChunk(data []byte) Chunk {
 	return Chunk{hex.EncodeToString(sum[:16]), data}
 }
 
-// NewQueue returns an empty queue whose next record gets a number. A chunk is stored from its beginning, so the
-// records before that one are copies of a filler.
-func NewQueue(first uint64, filler []byte) Queue {
-	start := first - first%chunkRecords
-	q := Queue{first: start, end: start}
-	for range first - start {
-		q.Push(filler)
-	}
-	q.Forget(first)
-	return q
-}
-
 // First returns the number of the oldest record, which is also how many have been forgotten.
 func (q *Queue) First() uint64 { return q.first }
 
@@ -143,15 +131,6 @@ func (q *Queue) chunk(number uint64, yield func([]byte) bool) bool {
 		}
 	}
 	return true
-}
-
-// MeanBytes returns about how much room each of the newest records takes, or zero if there are none.
-func (q *Queue) MeanBytes(newest uint64) uint64 {
-	bytes, records := uint64(len(q.tail)), q.end%chunkRecords
-	for i := len(q.full) - 1; i >= 0 && records < newest; i-- {
-		bytes, records = bytes+uint64(len(q.full[i].Data)), records+chunkRecords
-	}
-	return bytes / max(records, 1)
 }
 
 // All yields the records, oldest first. Each is valid until the next.

@@ -23,17 +23,6 @@ func (v *Bin) CheckpointOpenedItsTerm() bool {
 	return n > 1 && v.checkpoints[n-1].Term != v.checkpoints[n-2].Term
 }
 
-// BuriedAtCheckpointBefore counts the keys that had been buried by the last checkpoint before an index. It is zero if that
-// checkpoint is no longer kept.
-func (v *Bin) BuriedAtCheckpointBefore(index uint64) uint64 {
-	for _, c := range slices.Backward(v.checkpoints) {
-		if c.Index < index {
-			return c.Tombstones
-		}
-	}
-	return 0
-}
-
 // StrayCheckpointKey reports whether a key is a checkpoint's, but none has it or can come to have it.
 func (v *Bin) StrayCheckpointKey(key string, board *jobs.Board, clock jobs.Clock) bool {
 	return board.BarredCheckpoint(key, clock) && !names(v.checkpoints, key)

@@ -1,7 +1,6 @@
 package garbage
 
 import (
-	"iter"
 	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/state/cow"
@@ -27,43 +26,11 @@ func (v *Bin) revoked(t Tombstone) bool {
 	return slices.ContainsFunc(v.revocations, func(r *logpb.Revocation) bool { return revokes(r, t) })
 }
 
-// RevokedBy yields the files' tombstones that a revocation would make void, and for each whether no job has ever been allowed to
-// delete its object. Nothing can fence a DELETE that is on its way, so only then may the file be live again.
-func (v *Bin) RevokedBy(r *logpb.Revocation, clock jobs.Clock) iter.Seq2[Tombstone, bool] {
-	return func(yield func(Tombstone, bool) bool) {
-		walk := func(batch *logpb.Collection, intactFrom uint64) bool {
-			for t := range tombstonesIn(*v.queueOf(batch)) {
-				if !revokes(r, t) || v.revoked(t) || t.Burial.GetOrphan() {
-					continue
-				}
-				if _, t = v.keeperOf(t, batch); !yield(t, t.Number >= intactFrom && !t.Burial.GetAttempted()) {
-					return false
-				}
-			}
-			return true
-		}
-		more := walk(&logpb.Collection{Now: clock.Now}, v.reach)
-		for _, h := range v.holds {
-			intactFrom := h.kept.End()
-			if Stands(h.Hold, clock.Now) && !h.Late {
-				intactFrom = 0
-			}
-			more = more && walk(&logpb.Collection{Hold: h.Id, Now: clock.Now}, intactFrom)
-		}
-	}
-}
-
-// WasInCollection reports whether any job has been allowed to delete the object of one of the Tombstones.
-func (v *Bin) WasInCollection(t Tombstone) bool { return t.Number < v.reach || t.Burial.GetAttempted() }
-
 // NoteFork records that a restore has left the old history at an index.
 func (s *State) NoteFork(index uint64) { s.forked = index }
 
 // Forked returns the last such index, or zero. The history that was left may have deleted the object of any earlier tombstone.
 func (v *Bin) Forked() uint64 { return v.forked }
-
-// Record returns what BuryAgain takes.
-func (t Tombstone) Record() []byte { return t.appendTo(nil) }
 
 // BuryAgain gives some objects a second tombstone, with a new grace.
 func (s *State) BuryAgain(records [][]byte, env jobs.Env) {

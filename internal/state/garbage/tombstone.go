@@ -79,9 +79,6 @@ func (v *Bin) Tombstones() iter.Seq[Tombstone] { return tombstonesIn(v.tombstone
 // TombstoneCount counts the keys that wait out their grace.
 func (v *Bin) TombstoneCount() uint64 { return v.tombstones.Len() }
 
-// MeanTombstoneBytes returns about how much room each of the newest takes.
-func (v *Bin) MeanTombstoneBytes(newest uint64) uint64 { return v.tombstones.MeanBytes(newest) }
-
 // IsNearlyFull reports whether three quarters of the room for tombstones are taken.
 func (v *Bin) IsNearlyFull() bool { return v.tombstones.Len() > maxTombstones/4*3 }
 

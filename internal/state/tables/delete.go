@@ -319,7 +319,7 @@ func (p *deletePlan) refuseCut(r *Tier, stuck model.Span, direct bool) error {
 }
 
 func (v *View) checkRoomToErase(reaches []Reach, revocable bool) error {
-	if v.unlimited {
+	if v.restoring {
 		return nil
 	}
 	if revocable {

@@ -31,13 +31,6 @@ func (s *State) EndOldWork(env jobs.Env) {
 func (s *State) Repeat(apply func()) {
 	s.restoring = true
 	defer func() { s.restoring = false }()
-	s.WithoutLimits(apply)
-}
-
-// WithoutLimits runs a function that applies orders by the ordinary rules, but for the limits on pending deletes.
-func (s *State) WithoutLimits(apply func()) {
-	s.unlimited = true
-	defer func() { s.unlimited = false }()
 	apply()
 }
 

@@ -45,7 +45,7 @@ func (s *State) eraseUnrecorded(d *logpb.RowDelete, reaches []Reach, env jobs.En
 // freezes the windows, as the going of those rows did, unless that would lose points which they have yet to count.
 func (p *deletePlan) beginUnrecorded(r *Tier, span model.Span) error {
 	rowsBelow := p.checkNoneBelow(r, span)
-	if rowsBelow != nil && (!p.restoring || p.Waits(r, span) && !p.sealsForOthers(r, span)) {
+	if rowsBelow != nil && (!p.restoring || p.Waits(r, span)) {
 		return rowsBelow
 	}
 	if err := p.reach(r, span, p.delete.Shard == nil || *p.delete.Shard == model.RollupShard); err != nil {
@@ -72,37 +72,14 @@ func (p *deletePlan) descend(r *Tier) {
 	}
 }
 
-// sealsForOthers is for level 3, where no delete can stand. One that takes every series wants none of the points for which
-// its windows wait. So those may freeze unmade, and the rows below stay for another rollup that has yet to count them.
-// The rollup must keep some row, or a clear would forget that they are frozen.
-func (p *deletePlan) sealsForOthers(r *Tier, span model.Span) bool {
-	if !p.trusting || len(p.delete.Tags) > 0 || p.delete.Shard != nil || r.windows.Owes(r.align(span)) {
-		return false
-	}
-	var through []string
-	for link := range p.chain(r.Into) {
-		through = append(through, link.Source)
-	}
-	_, cuts := spans.Split(span, r.Window)
-	deleted, keepsRows := spans.TimelineOf(slices.Values([]model.Span{r.align(span)})), false
-	for rest := range deleted.Gaps(model.AllTime(), 1) {
-		keepsRows = keepsRows || p.shown(p.files, r.Into, rest) != spans.Nowhere
-	}
-	return keepsRows && !slices.ContainsFunc(cuts, func(cut model.Span) bool { return p.Waits(r, cut) }) && p.othersWait(r.Into, through, span)
-}
-
 // seal freezes the windows of a span in which a table below has rows that would undo a delete.
 func (s *State) seal(r *Tier, span model.Span, env jobs.Env) {
-	if !s.trusting {
-		rows := spans.Nowhere
-		for below := range s.chain(r.Into) {
-			rows = spans.Hull(rows, s.shown(env.Catalog, below.Source, r.align(span)))
-		}
-		span = r.align(rows)
-		s.windowsOf(r).SealToFreeze(span)
-	} else if windows, counted := r.counted(span); counted && r.windows.Dirty().Overlaps(windows) { // They lack nothing, as all of it is deleted.
-		s.windowsOf(r).Old().Dirty.Cut(windows)
+	rows := spans.Nowhere
+	for below := range s.chain(r.Into) {
+		rows = spans.Hull(rows, s.shown(env.Catalog, below.Source, r.align(span)))
 	}
+	span = r.align(rows)
+	s.windowsOf(r).SealToFreeze(span)
 	s.freeze(r, span, env)
 }
 

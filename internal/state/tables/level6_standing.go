@@ -58,18 +58,6 @@ func (v *View) ShowsAny(files jobs.Lister, tables []string, span model.Span) boo
 	})
 }
 
-// othersWait reports whether a rollup that a delete on another does not reach has yet to count rows of a span.
-func (v *View) othersWait(rollup string, through []string, span model.Span) bool {
-	for r := range v.above(through[len(through)-1]) {
-		for below := range v.chain(r.Into) {
-			if !v.isReached(r, rollup, through) && below.windows.Dirty().Overlaps(r.align(span)) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 func (v *View) standsOn(d *logpb.StandingDelete, r *Tier) bool {
 	return d.Table == r.Into && d.Window == r.Window && d.Root == v.Root(r.Into)
 }

@@ -109,7 +109,7 @@ func (s *State) obey(order *logpb.Order, env jobs.Env) error {
 		return nil
 	}
 	order.Revocable = order.Revocable && env.UndoWindow > 0
-	if order.Revocable && len(s.revocables) >= MaxRevocables && !s.unlimited {
+	if order.Revocable && len(s.revocables) >= MaxRevocables && !s.restoring {
 		return model.Refuse(model.Overloaded, "%d orders can still be undone, which is the limit: make this one final with --erase", MaxRevocables)
 	}
 	s.carryOut(order, plan, env)
@@ -127,12 +127,6 @@ func (v *View) Check(order *logpb.Order, files jobs.Lister, clock jobs.Clock) ([
 		return nil, err
 	}
 	return plan.reaches, nil
-}
-
-// Changes reports whether the log would change anything for an order that it accepts.
-func (v *View) Changes(order *logpb.Order, files jobs.Lister, clock jobs.Clock) bool {
-	plan, err := v.plan(order, files, clock)
-	return err != nil || plan.apply != nil
 }
 
 func (v *View) plan(order *logpb.Order, files jobs.Lister, clock jobs.Clock) (plan, error) {

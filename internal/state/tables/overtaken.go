@@ -5,9 +5,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
-	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -67,32 +65,6 @@ func (v *View) concerns(d *PendingDelete, table string, file *model.File) bool {
 	return file.Table == v.Root(table) && v.Table(table).Rollup.align(d.Span).Overlaps(file.Span)
 }
 
-// Overtaker is an order that may take rows of a change which was made before it.
-type Overtaker struct {
-	Table string
-	Span  model.Span
-}
-
-// OvertakerOf returns nil for any order but a delete, a drop and the setting of a rollup. That counts since it lets a delete
-// from another table reach this one's rows, which a state from before it cannot tell.
-func OvertakerOf(order *logpb.Order) *Overtaker {
-	switch {
-	case order.GetDelete() != nil:
-		return &Overtaker{order.Table, spans.Of(order.GetDelete())}
-	case order.GetDrop() != nil, order.GetSet().GetKind() == jobs.Rollup:
-		return &Overtaker{order.Table, model.AllTime()}
-	}
-	return nil
-}
-
-// MayTake reports whether an order may take rows of a file, or what a rollup would make of them.
-func (v *View) MayTake(o Overtaker, file model.File) bool {
-	if o.Table == file.Table {
-		return o.Span.Overlaps(file.Span)
-	}
-	return v.Root(o.Table) == v.Root(file.Table)
-}
-
 // DeletesAfter returns the users' deletes and drops that were saved after an index, by the table that they name.
 func (v *View) DeletesAfter(index uint64) map[string][]model.Delete {
 	deletes := map[string][]model.Delete{}
@@ -102,16 +74,6 @@ func (v *View) DeletesAfter(index uint64) map[string][]model.Delete {
 		}
 	}
 	return deletes
-}
-
-// DeletesAreAmong reports whether every user's delete and drop after an index is known to be among some.
-func (v *View) DeletesAreAmong(index uint64, has func(id model.ID) bool) bool {
-	for erasure := range v.erasuresAfter(index) {
-		if erasure == nil || !has(model.ID(erasure.Delete.Id)) {
-			return false
-		}
-	}
-	return !v.early
 }
 
 // erasuresAfter yields the erasures that were ordered after an index, and last nil if some may have been forgotten.

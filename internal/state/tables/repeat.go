@@ -32,16 +32,10 @@ func WholeWindows(span model.Span, size time.Duration, widen bool) model.Span {
 	return whole
 }
 
-// HasFrozen reports whether a window of a span is frozen. It is false of nil.
-func (r *Tier) HasFrozen(span model.Span) bool { return r != nil && r.windows.Frozen().Overlaps(span) }
-
 // CanRemake reports whether a rollup can make all windows of a span again from the rows below. The rollup may be nil.
 func (r *Tier) CanRemake(span model.Span) bool {
 	return r != nil && !r.Cleared && !r.windows.Frozen().Overlaps(r.align(span))
 }
-
-// IsFrozen reports whether every window of a span is frozen. It is false of nil.
-func (r *Tier) IsFrozen(span model.Span) bool { return r != nil && r.windows.AllFrozen(r.align(span)) }
 
 // Owes reports whether a window must be made again after a delete or a loss.
 func (r *Tier) Owes() bool { return r.windows.Owes(model.AllTime()) }
@@ -67,11 +61,6 @@ func (v *View) RollupsAbove(table string) (names []string) {
 		names = append(names, r.Into)
 	}
 	return names
-}
-
-// ExpiredAfter yields the spans that retention has taken from the table after an index.
-func (t *Table) ExpiredAfter(index uint64) iter.Seq[model.Span] {
-	return slices.Values(t.expiredOf(&model.File{Span: model.AllTime(), Index: index}))
 }
 
 // Repeated is what a restore could not repeat exactly of a delete, since a window that it cuts cannot be made again.

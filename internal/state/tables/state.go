@@ -53,8 +53,8 @@ type View struct {
 	// textsUnknownUntil is roundedUntil, once MarkOldDoubts has run.
 	textsUnknownUntil int64
 
-	// restoring is set during Repeat, and unlimited during WithoutLimits. Neither is ever stored.
-	restoring, unlimited bool
+	// restoring is set during Repeat. It is never stored.
+	restoring bool
 	// erasures holds the users' deletes that are final and have not finished, and hiddenErasures those that are not final.
 	erasures, hiddenErasures []*logpb.Erasure
 	mixed                    []string
