@@ -19,7 +19,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/machine"
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/restore"
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -171,17 +171,17 @@ func TestAWriterShowsWithNoCredentialThatItAppliesChanges(t *testing.T) {
 		status, err := c.leader().Status(c.ctx())
 		c.check(err)
 		address := status.Members[0].Address
-		first, err := recovery.AskOverHTTP(c.ctx(), address)
+		first, err := restore.AskOverHTTP(c.ctx(), address)
 		c.check(err)
 		c.eventually("it has applied more", func(ctx context.Context) error {
-			applied, err := recovery.AskOverHTTP(ctx, address)
+			applied, err := restore.AskOverHTTP(ctx, address)
 			if applied == first {
 				return errors.New(applied)
 			}
 			return err
 		})
 		c.killWriters()
-		if applied, err := recovery.AskOverHTTP(c.ctx(), address); applied != "" || err != nil {
+		if applied, err := restore.AskOverHTTP(c.ctx(), address); applied != "" || err != nil {
 			t.Errorf("a writer that has stopped gives %q, %v", applied, err)
 		}
 	}

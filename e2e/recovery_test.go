@@ -18,7 +18,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/node"
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/past"
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
@@ -40,13 +40,13 @@ func (c cluster) lostWriters() (flags []string) {
 }
 
 // restore runs the restore with the lost writers named, starts the writers, and waits until every node is in the new epoch.
-func (c cluster) restore(args ...string) recovery.Report {
+func (c cluster) restore(args ...string) past.Report {
 	c.t.Helper()
 	return c.restoreWithOnly(append(args, c.lostWriters()...)...)
 }
 
 // restoreWithOnly is restore with no further flag.
-func (c cluster) restoreWithOnly(args ...string) (report recovery.Report) {
+func (c cluster) restoreWithOnly(args ...string) (report past.Report) {
 	c.t.Helper()
 	out := c.tryRestore(append(args, "--yes", "--json")...).expect(c.t, 0, "release-sweep").out
 	c.check(json.Unmarshal([]byte(out), &report))

@@ -15,7 +15,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/hint"
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/past"
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -40,7 +40,7 @@ func (c *backupCommand) Run(ctx context.Context, s *session) (err error) {
 	partial := fmt.Sprintf("%s.%s.partial", c.File, model.NewID())
 	defer os.Remove(partial)
 	hold, err := c.fetch(ctx, s, partial)
-	var saved *recovery.Backup
+	var saved *past.Backup
 	if err == nil {
 		saved, err = readBackup(partial)
 	}
@@ -124,13 +124,13 @@ func (s *session) releaseUnused(ctx context.Context, hold *api.BackupHold) error
 }
 
 // readBackup loads a backup file, which checks all of it.
-func readBackup(path string) (*recovery.Backup, error) {
+func readBackup(path string) (*past.Backup, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
-	s, err := recovery.ReadBackup(f)
+	s, err := past.ReadBackup(f)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/copies"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
@@ -123,12 +123,12 @@ func (c *backupsCopy) sourceIn(backup *state.View, span model.Span) (*api.CopySo
 	if c.UndoAll {
 		return nil, nil
 	}
-	undo, err := recovery.CheckRemade(backup, c.Table, span, c.Undo)
+	undo, err := copies.CheckRemade(backup, c.Table, span, c.Undo)
 	if err != nil {
 		return nil, err
 	}
-	chain := recovery.ChainOf(backup, c.Table)
-	return &api.CopySource{Index: backup.Position().Index, Tables: chain, Undo: undo, EarlierDeletes: recovery.DeletesFrom(backup, chain)}, nil
+	chain := copies.ChainOf(backup, c.Table)
+	return &api.CopySource{Index: backup.Position().Index, Tables: chain, Undo: undo, EarlierDeletes: copies.DeletesFrom(backup, chain)}, nil
 }
 
 func (c *backupsCopy) report(s *session, total *api.CopyFilesResponse) error {

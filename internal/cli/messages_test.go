@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/past"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -79,7 +79,7 @@ func TestADeleteInDoubtPointsToTheUndo(t *testing.T) {
 
 func TestADryRunDoesNotSayThatItHasRestored(t *testing.T) {
 	var out strings.Builder
-	printPlan(&out, recovery.Report{}, true)
+	printPlan(&out, past.Report{}, true)
 	if !strings.Contains(out.String(), "would be restored") {
 		t.Error(out.String())
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/hint"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/mirror"
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/restore"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
@@ -65,7 +65,7 @@ func (c *promoteCommand) Run(ctx context.Context, console *Console) error {
 	if err := c.confirm(ctx, console, promotion); err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
 	}
-	options := recovery.Options{ExpectWriters: c.ExpectWriters}
+	options := restore.Options{ExpectWriters: c.ExpectWriters}
 	if c.ConfirmTime != "" {
 		options.ConfirmedTime = c.ConfirmTime.at(time.Now())
 	}

@@ -11,12 +11,12 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/hint"
 	"github.com/tidewell-grid/keelson/internal/level"
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/past"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 )
 
 // printPlan says what the operator gets back, and then lists whatever else the restore does.
-func printPlan(out io.Writer, r recovery.Report, dryRun bool) {
+func printPlan(out io.Writer, r past.Report, dryRun bool) {
 	if r.Alive {
 		fmt.Fprintln(out, "The cluster is still saving changes, so a restore would refuse. This is what it would do once the writers have stopped.")
 	}
@@ -67,13 +67,13 @@ func printPlan(out io.Writer, r recovery.Report, dryRun bool) {
 	printAny(out, "Files whose objects are gone, so that their queries fail until you put those back or run `keelson drop-file`", r.Lost, describeMissing)
 	printAny(out, "Objects that the catalog will not list, which hold the rows written or compacted since", r.Unlisted, describeUnlisted)
 	printAny(out, "Objects that the archive does not account for, whose rows are left out", r.Unaccounted, describeUnlisted)
-	printAny(out, "Other times that may lack points which are given up", r.Doubted, func(rows recovery.Range) string {
+	printAny(out, "Other times that may lack points which are given up", r.Doubted, func(rows past.Range) string {
 		return fmt.Sprintf("%s from %s to %s", printable(rows.Table), formatCell(rows.From), formatCell(rows.To))
 	})
 }
 
 // printCommits says whether plain commits may be missing, for a report whose first sentences are about objects.
-func printCommits(out io.Writer, r recovery.Report) {
+func printCommits(out io.Writer, r past.Report) {
 	if r.EveryCommit {
 		fmt.Fprintln(out, "Its writers' logs show that it has every commit.")
 		return
@@ -82,18 +82,18 @@ func printCommits(out io.Writer, r recovery.Report) {
 }
 
 // printWriters says what has become of the old writers, and what their logs have added.
-func printWriters(out io.Writer, r recovery.Report) {
+func printWriters(out io.Writer, r past.Report) {
 	if r.Alive || r.Copy {
 		return
 	}
 	for _, group := range []struct {
-		account recovery.Account
+		account past.Account
 		title   string
 	}{
-		{recovery.Answered, "Writers that still run, and have left their logs in the bucket"},
-		{recovery.Stopped, "Writers whose directories were read"},
-		{recovery.Lost, "Writers that are lost"},
-		{recovery.Silent, "Writers that neither --dir nor --lost accounts for"},
+		{past.Answered, "Writers that still run, and have left their logs in the bucket"},
+		{past.Stopped, "Writers whose directories were read"},
+		{past.Lost, "Writers that are lost"},
+		{past.Silent, "Writers that neither --dir nor --lost accounts for"},
 	} {
 		var names []string
 		for _, writer := range r.Writers {
@@ -116,15 +116,15 @@ func printAny[T any](out io.Writer, title string, findings []T, describe func(T)
 	}
 }
 
-func describeUnlisted(o recovery.Object) string {
+func describeUnlisted(o past.Object) string {
 	return fmt.Sprintf("%s  (%s, written %s)", printable(o.Key), formatBytes(uint64(o.Bytes)), o.Modified.Format(time.RFC3339))
 }
 
-func describeMissing(f recovery.MissingFile) string {
+func describeMissing(f past.MissingFile) string {
 	return fmt.Sprintf("%s  (%s, %s to %s)", printable(f.Key), count(f.Rows, "row"), formatCell(f.MinTime), formatCell(f.MaxTime))
 }
 
-func describeLaterDelete(d recovery.Delete) string {
+func describeLaterDelete(d past.Delete) string {
 	terms := []string{fmt.Sprintf("index %d, by %s at %s: %s from %s to %s", d.Index, d.By, formatCell(d.Time), d.Table, formatCell(d.From), formatCell(d.To))}
 	if d.Shard != nil {
 		terms = append(terms, "shard "+*d.Shard)
@@ -150,7 +150,7 @@ func describeLaterDelete(d recovery.Delete) string {
 	return printable(strings.Join(terms, ", "))
 }
 
-func describeEased(e recovery.Eased) string {
+func describeEased(e past.Eased) string {
 	var changes []string
 	if e.Cleared {
 		changes = append(changes, "cleared")
@@ -167,9 +167,9 @@ func describeEased(e recovery.Eased) string {
 }
 
 // printOutcome follows a restore that has been applied.
-func printOutcome(out io.Writer, r recovery.Report, inDoubt []recovery.Range) {
+func printOutcome(out io.Writer, r past.Report, inDoubt []past.Range) {
 	fmt.Fprintf(out, "Restored as epoch %d, from index %d and term %d. The full report is %s in the bucket.\n", r.Start.Epoch, r.Start.Index, r.Start.Term, layout.ReportKey(r.Start.Epoch))
-	back := slices.DeleteFunc(slices.Clone(r.Deletes), func(d recovery.Delete) bool { return d.NotApplied == "" })
+	back := slices.DeleteFunc(slices.Clone(r.Deletes), func(d past.Delete) bool { return d.NotApplied == "" })
 	printAny(out, "Deletes whose rows are back", back, describeLaterDelete)
 	for _, d := range r.Deletes {
 		if d.Stands || d.Sealed {
@@ -198,7 +198,7 @@ func printOutcome(out io.Writer, r recovery.Report, inDoubt []recovery.Range) {
 }
 
 // printAfterEpoch says what a restore or a promotion has left to the operator.
-func printAfterEpoch(out io.Writer, r recovery.Report, inDoubt []recovery.Range) {
+func printAfterEpoch(out io.Writer, r past.Report, inDoubt []past.Range) {
 	if late := r.Start.Time.Sub(r.RetentionTime).Round(time.Second); r.ConfirmedTime.IsZero() && late > 0 {
 		fmt.Fprintf(out, "Retention resumes %v late. If the clocks are right, `keelson job confirm-clock now` lets it catch up.\n", late)
 	}

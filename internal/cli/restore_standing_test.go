@@ -4,12 +4,12 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/past"
 )
 
 func TestARestoreNamesTheRawRowsBelowAStandingDelete(t *testing.T) {
 	var out strings.Builder
-	printOutcome(&out, recovery.Report{Deletes: []recovery.Delete{{Index: 7, Table: "hours", Below: []string{"wind"}, Stands: true}}}, nil)
+	printOutcome(&out, past.Report{Deletes: []past.Delete{{Index: 7, Table: "hours", Below: []string{"wind"}, Stands: true}}}, nil)
 	if !strings.Contains(out.String(), "index 7 deleted from hours are back in wind") {
 		t.Error(out.String())
 	}
@@ -17,7 +17,7 @@ func TestARestoreNamesTheRawRowsBelowAStandingDelete(t *testing.T) {
 
 func TestARestoreNamesTheRawRowsBelowFrozenWindows(t *testing.T) {
 	var out strings.Builder
-	printOutcome(&out, recovery.Report{Deletes: []recovery.Delete{{Index: 7, Table: "hours", Below: []string{"wind"}, Sealed: true}}}, nil)
+	printOutcome(&out, past.Report{Deletes: []past.Delete{{Index: 7, Table: "hours", Below: []string{"wind"}, Sealed: true}}}, nil)
 	if !strings.Contains(out.String(), "index 7 deleted from hours are back in wind") {
 		t.Error(out.String())
 	}

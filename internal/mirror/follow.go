@@ -8,7 +8,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/trust"
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/past"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -204,8 +204,8 @@ func (m *mirror) leap(ctx context.Context) error {
 	if err := m.findEnd(ctx, m.claim.Cluster); err != nil {
 		return err
 	}
-	latest, extent, err := recovery.Latest(ctx, m.ofPrimary())
-	if errors.Is(err, recovery.ErrNoCluster) && !m.claim.IsStandby() {
+	latest, extent, err := past.Latest(ctx, m.ofPrimary())
+	if errors.Is(err, past.ErrNoCluster) && !m.claim.IsStandby() {
 		return refuse("%v: %w", m.Primary.Place, err)
 	}
 	if err != nil {

@@ -25,7 +25,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/machine"
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/past"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -177,7 +177,7 @@ func Once(ctx context.Context, cfg Config) (Copy, error) {
 		return Copy{}, err
 	}
 	m := newMirror(cfg, copying)
-	target, err := recovery.FindExtent(ctx, m.ofPrimary())
+	target, err := past.FindExtent(ctx, m.ofPrimary())
 	if err != nil {
 		return Copy{}, fmt.Errorf("read %v: %w", cfg.Primary.Place, err)
 	}
@@ -295,7 +295,7 @@ func (m *mirror) noteOutcome(err error) {
 }
 
 // covers reports whether the standby holds all of an extent of the cluster's bucket.
-func (m *mirror) covers(extent recovery.Extent) bool {
+func (m *mirror) covers(extent past.Extent) bool {
 	held := m.held.Load()
 	if held == nil || m.source == nil || m.claim.ID != extent.ID {
 		return false
@@ -313,8 +313,8 @@ func (c Config) checkApart() error {
 	return nil
 }
 
-func (c Config) ofPrimary() recovery.Config {
-	return recovery.Config{Runtime: c.Runtime, Store: c.Primary.Store, Watch: recovery.Watch{Place: c.Primary.Place}}
+func (c Config) ofPrimary() past.Bucket {
+	return past.Bucket{Runtime: c.Runtime, Store: c.Primary.Store, Place: c.Primary.Place}
 }
 
 func (c Config) chainIn(side Side, cluster discovery.Cluster) archive.Chain {

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/mirror"
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/restore"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
@@ -258,7 +258,7 @@ func TestAMirrorThatHasLostTheClustersBucketEndsAtThePromotion(t *testing.T) {
 		primary.isLost.Store(true)
 		time.Sleep(10 * time.Second)
 
-		must(must(mirror.Prepare(ctx, cfg)).Apply(ctx, true, recovery.Options{}))
+		must(must(mirror.Prepare(ctx, cfg)).Apply(ctx, true, restore.Options{}))
 		if err := <-ended; !errors.Is(err, mirror.ErrPromoted) {
 			s.t.Errorf("the mirror ends with %v", err)
 		}

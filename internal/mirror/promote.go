@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/past"
+	"github.com/tidewell-grid/keelson/internal/recovery/restore"
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
@@ -32,7 +33,7 @@ type Promotion struct {
 
 	m *mirror
 	// old is how far the old bucket went at the look.
-	old recovery.Extent
+	old past.Extent
 }
 
 // ReadMark returns the mark of a standby, which says where its cluster is.
@@ -75,13 +76,13 @@ func Prepare(ctx context.Context, cfg Config) (*Promotion, error) {
 }
 
 // reach returns how far the old bucket goes, if it answers and still holds all that the cluster has confirmed.
-func (c Config) reach(ctx context.Context, cluster discovery.Cluster) (recovery.Extent, error) {
+func (c Config) reach(ctx context.Context, cluster discovery.Cluster) (past.Extent, error) {
 	first, cancel := c.Runtime.WithTimeout(ctx, reachPatience)
 	defer cancel()
 	if _, err := discovery.ReadClaim(first, c.Primary); err != nil {
-		return recovery.Extent{}, err
+		return past.Extent{}, err
 	}
-	old, err := recovery.FindExtent(ctx, c.ofPrimary())
+	old, err := past.FindExtent(ctx, c.ofPrimary())
 	switch {
 	case err != nil:
 		return old, err
@@ -95,7 +96,7 @@ func (c Config) reach(ctx context.Context, cluster discovery.Cluster) (recovery.
 
 // Outcome is what a promotion has done.
 type Outcome struct {
-	*recovery.Restore
+	*restore.Restore
 	// Fenced is set if the old cluster can confirm no more writes.
 	Fenced bool
 	// Shortfall, if set, says why the rest was given up.
@@ -115,7 +116,7 @@ func (e *RestError) Unwrap() error { return e.Cause }
 
 // Apply ends the old cluster, copies the rest, and begins a new epoch in the standby. If it cannot do the first two, it goes on only
 // with the consent to lose the rest, and otherwise returns a *RestError. It is safe to prepare and apply again after any error.
-func (p *Promotion) Apply(ctx context.Context, loseTheRest bool, options recovery.Options) (outcome Outcome, _ error) {
+func (p *Promotion) Apply(ctx context.Context, loseTheRest bool, options restore.Options) (outcome Outcome, _ error) {
 	m := p.m
 	// That takes a dozen calls in turn, for which the old cluster's writes need not pause.
 	if err := bucket.Probe(ctx, m.Runtime, m.Standby.Store, "restore"); errors.Is(err, bucket.ErrUnfit) {
@@ -137,8 +138,8 @@ func (p *Promotion) Apply(ctx context.Context, loseTheRest bool, options recover
 		return outcome, err
 	}
 	promotion.Lossless = p.Name != "" && outcome.Shortfall == nil
-	cfg := recovery.Config{Runtime: m.Runtime, Store: m.Standby.Store, Watch: recovery.Watch{Place: m.Standby.Place}}
-	outcome.Restore, err = recovery.PlanPromotion(ctx, cfg, promotion)
+	cfg := restore.Config{Runtime: m.Runtime, Store: m.Standby.Store, Watch: restore.Watch{Place: m.Standby.Place}}
+	outcome.Restore, err = restore.PlanPromotion(ctx, cfg, promotion)
 	if err != nil {
 		return outcome, err
 	}
@@ -185,7 +186,7 @@ func (p *Promotion) takeTheRest(ctx context.Context, loseTheRest bool) (fenced b
 
 // chainCovers reports whether the standby's chain has passed an extent, whichever mirror has taken it there. One that keeps
 // leaping behind another may go long without a state of its own that the chain has reached.
-func (m *mirror) chainCovers(extent recovery.Extent) bool {
+func (m *mirror) chainCovers(extent past.Extent) bool {
 	end := m.end
 	return m.source != nil && !end.isBroken && end.Cluster == extent.Cluster && end.Last.Index >= extent.End.Last.Index
 }
@@ -211,26 +212,26 @@ func (c Config) fenceOld(ctx context.Context, cluster discovery.Cluster) error {
 }
 
 // fenceStandby stops every mirror, and returns the state at which they have left the standby.
-func (m *mirror) fenceStandby(ctx context.Context) (recovery.Promotion, error) {
+func (m *mirror) fenceStandby(ctx context.Context) (restore.Promotion, error) {
 	err := m.amendClaim(ctx, func(claim *discovery.Claim) { claim.Standby.Promoting = true })
 	if err != nil {
-		return recovery.Promotion{}, err
+		return restore.Promotion{}, err
 	}
 	for {
 		if err := m.findEnd(ctx, m.claim.Cluster); err != nil {
-			return recovery.Promotion{}, err
+			return restore.Promotion{}, err
 		}
 		if m.end.isFenced {
 			break
 		}
 		if err := m.chainIn(m.Standby, m.end.Cluster).FenceFrom(ctx, m.end.Cursor, 0, ""); err != nil {
-			return recovery.Promotion{}, fmt.Errorf("fence %v: %w", m.Standby.Place, err)
+			return restore.Promotion{}, fmt.Errorf("fence %v: %w", m.Standby.Place, err)
 		}
 	}
 	if s := m.source; s != nil && clusterOf(s.view) == m.end.Cluster && s.state.Position() == m.end.Last {
-		return recovery.Promotion{State: s.state, End: m.end.Cursor}, nil
+		return restore.Promotion{State: s.state, End: m.end.Cursor}, nil
 	}
 	m.source = nil
 	last, err := m.load(ctx, m.end)
-	return recovery.Promotion{State: last, End: m.end.Cursor}, err
+	return restore.Promotion{State: last, End: m.end.Cursor}, err
 }

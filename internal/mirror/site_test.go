@@ -9,7 +9,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/mirror"
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/restore"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
@@ -112,7 +112,7 @@ func (s *site) promotes(files ...model.File) {
 	ctx, drill := context.WithoutCancel(s.t.Context()), s.to.Clone()
 	promotion, err := mirror.Prepare(ctx, between(nil, drill))
 	s.check(err)
-	outcome, err := promotion.Apply(ctx, false, recovery.Options{})
+	outcome, err := promotion.Apply(ctx, false, restore.Options{})
 	s.check(err)
 	view := must(checkpoint.LoadKey(ctx, machine.System(), drill, must(discovery.ReadClaim(ctx, drill)).Seed)).View()
 	if len(outcome.Missing) > 0 || view.Catalog().Len() != len(files) {

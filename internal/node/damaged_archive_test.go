@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/restore"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 )
 
@@ -20,7 +20,7 @@ func TestWritersThatRestartGoOnBehindADamagedNewestSegment(t *testing.T) {
 	c.await("an order is archived again", func() bool { return c.order("w1") == nil })
 	c.stopAll()
 	c.uploadSaved()
-	restore, err := recovery.Plan(t.Context(), recovery.Config{Runtime: machine.System(), Store: c.bucket}, recovery.Request{})
+	restore, err := restore.Plan(t.Context(), restore.Config{Runtime: machine.System(), Store: c.bucket}, restore.Request{})
 	if err != nil || !restore.Lossless || restore.Files != len(c.saved) {
 		t.Errorf("a restore gives %+v, %v", restore, err)
 	}

@@ -11,7 +11,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/machine"
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/past"
+	"github.com/tidewell-grid/keelson/internal/recovery/restore"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
@@ -304,13 +305,13 @@ func (c *cluster) backUp() *state.State {
 }
 
 func (c *cluster) restore(from *state.State, expectWriters int) {
-	var request recovery.Request
+	var request restore.Request
 	if from != nil {
-		request = recovery.Request{From: &recovery.Backup{State: from}}
+		request = restore.Request{From: &past.Backup{State: from}}
 	}
-	restore, err := recovery.Plan(c.Context(), recovery.Config{Runtime: machine.System(), Store: c.bucket}, request)
+	plan, err := restore.Plan(c.Context(), restore.Config{Runtime: machine.System(), Store: c.bucket}, request)
 	c.must(err)
-	c.must(restore.Apply(c.Context(), recovery.Options{ExpectWriters: expectWriters}))
+	c.must(plan.Apply(c.Context(), restore.Options{ExpectWriters: expectWriters}))
 }
 
 // A first state that was made now would have this process's address, and so differ from the real one.

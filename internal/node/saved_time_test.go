@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/restore"
 )
 
 func TestARestoreToATimeKeepsJustWhatWasConfirmedByThen(t *testing.T) {
@@ -20,7 +20,7 @@ func TestARestoreToATimeKeepsJustWhatWasConfirmedByThen(t *testing.T) {
 	c.stopAll()
 	c.uploadSaved()
 	for i, when := range times {
-		restore, err := recovery.Plan(t.Context(), recovery.Config{Runtime: machine.System(), Store: c.bucket}, recovery.Request{ToTime: when})
+		restore, err := restore.Plan(t.Context(), restore.Config{Runtime: machine.System(), Store: c.bucket}, restore.Request{ToTime: when})
 		c.must(err)
 		if restore.Files != i+1 {
 			t.Errorf("it keeps %d files, and %d were confirmed", restore.Files, i+1)

@@ -14,14 +14,14 @@ import (
 	"connectrpc.com/grpchealth"
 	"golang.org/x/net/netutil"
 
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/restore"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 // handleProbes serves the probes, which need no credential, and the profiles, which need an administrator's.
 func (s *Server) handleProbes() {
 	s.mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set(recovery.AppliedHeader, recovery.Applied(s.node.Replica().View()))
+		w.Header().Set(restore.AppliedHeader, restore.Applied(s.node.Replica().View()))
 		answerProbe(w, "")
 	})
 	s.mux.HandleFunc("GET /readyz", s.serveReadiness)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/internal/machine"
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/restore"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 	"github.com/tidewell-grid/keelson/internal/timers"
 	"github.com/tidewell-grid/keelson/model"
@@ -46,7 +46,7 @@ func TestARestoredEpochThatHasLostItsCheckpointIsRestoredFromItsSeed(t *testing.
 	keys, err := checkpoint.Keys(t.Context(), s.Chain().Store, 2)
 	equal(t, "the error of the listing", err, nil)
 	s.Forget(keys...)
-	plan, err := recovery.Plan(t.Context(), recovery.Config{Runtime: machine.System(), Store: s.Chain().Store}, recovery.Request{})
+	plan, err := restore.Plan(t.Context(), restore.Config{Runtime: machine.System(), Store: s.Chain().Store}, restore.Request{})
 	if err != nil {
 		t.Fatal(err)
 	}

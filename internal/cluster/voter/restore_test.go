@@ -12,7 +12,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/internal/node"
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/restore"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/internal/timers"
 	"github.com/tidewell-grid/keelson/model"
@@ -189,7 +189,7 @@ func raceTheFence(t *testing.T, begin func() (*sim.Script, *sim.Restoration), co
 		s.Await("the restore ends", promised, func() bool { return r.Done })
 		fenced := s.Reached["the archive is fenced"] > 0
 		ended := slices.ContainsFunc(slices.Collect(maps.Keys(confirmed)), func(index uint64) bool { return index <= s.View().Position().Index })
-		if won[fenced]++; fenced == ended || !fenced && !errors.Is(r.Err, recovery.ErrAlive) {
+		if won[fenced]++; fenced == ended || !fenced && !errors.Is(r.Err, restore.ErrAlive) {
 			t.Errorf("with writers that woke %v before the fence, the restore got %v, and the old cluster confirmed commits: %v", early, r.Err, ended)
 		}
 	}

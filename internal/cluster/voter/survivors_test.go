@@ -9,7 +9,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/past"
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/timers"
 	"github.com/tidewell-grid/keelson/model"
@@ -33,7 +33,7 @@ func loseMost(s *sim.Script) (at model.Position, survivors []*sim.Node) {
 	return at, f[2:]
 }
 
-func awaitRestore(t *testing.T, s *sim.Script, r *sim.Restoration) *recovery.Report {
+func awaitRestore(t *testing.T, s *sim.Script, r *sim.Restoration) *past.Report {
 	t.Helper()
 	s.Await("the restore ends", unwatched, func() bool { return r.Done })
 	if r.Err != nil {
@@ -108,7 +108,7 @@ func TestARestoreWatchesSurvivorsThatAreEnoughForAMajority(t *testing.T) {
 	r := s.RestoreWithSurvivors(timers.RestoreWatch)
 	s.Hold("it watches", timers.RestoreWatch, func() bool { return !r.Done })
 	for _, writer := range awaitRestore(t, s, r).Writers {
-		equal(t, "the account of "+writer.Name, writer.Account, recovery.Answered)
+		equal(t, "the account of "+writer.Name, writer.Account, past.Answered)
 	}
 }
 

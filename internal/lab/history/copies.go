@@ -11,7 +11,8 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/lab/history/meaning"
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/copies"
+	"github.com/tidewell-grid/keelson/internal/recovery/past"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -26,25 +27,25 @@ func (p *player) copyAndRestore(words) error {
 		return refusal("there is no backup")
 	}
 	_ = p.heal(nil)
-	view := must(recovery.ReadBackup(bytes.NewReader(from.stored.Bytes()))).State.View()
-	copies := map[string][]meaning.Point{}
+	view := must(past.ReadBackup(bytes.NewReader(from.stored.Bytes()))).State.View()
+	copied := map[string][]meaning.Point{}
 	for _, table := range from.model.Tables() {
-		chain := recovery.ChainOf(view, table)
+		chain := copies.ChainOf(view, table)
 		if slices.ContainsFunc(from.later, func(e erasure) bool { return e.drops && slices.Contains(chain, e.table) }) {
 			continue // A restore repeats a drop, and a copy does not.
 		}
-		if _, unremade := recovery.CheckRemade(view, table, model.AllTime(), nil); unremade != nil {
+		if _, unremade := copies.CheckRemade(view, table, model.AllTime(), nil); unremade != nil {
 			continue
 		}
 		points, err := p.copy(view, chain)
 		if err != nil {
 			return fmt.Errorf("the copy of %s %w", table, err)
 		}
-		copies[table] = points
+		copied[table] = points
 	}
 	return p.restoreAnd(words{"old"}, func() error {
 		for _, table := range from.model.Tables() {
-			if points, copied := copies[table]; copied {
+			if points, copied := copied[table]; copied {
 				if err := p.compare(table, points, from.later); err != nil {
 					return err
 				}
@@ -57,7 +58,7 @@ func (p *player) copyAndRestore(words) error {
 // copy returns the points that the copy of a chain's first table shows.
 func (p *player) copy(backup *state.View, chain []string) ([]meaning.Point, error) {
 	into, window := "copy_of_"+chain[0], backup.Lineage(chain[0]).Grain
-	source := &api.CopySource{Index: backup.Position().Index, Tables: chain, EarlierDeletes: recovery.DeletesFrom(backup, chain)}
+	source := &api.CopySource{Index: backup.Position().Index, Tables: chain, EarlierDeletes: copies.DeletesFrom(backup, chain)}
 	for file := range backup.Files(model.Selection{Table: chain[0], Span: model.AllTime()}) {
 		request := &api.CopyFilesRequest{Id: model.NewID().String(), Into: into, Files: api.FilesOf([]model.File{file}), Source: source, Window: durationpb.New(window)}
 		if _, err := api.NewRecoveryServiceClient(p.node.client, baseURL).CopyFiles(p.node.ctx, connect.NewRequest(request)); err != nil {

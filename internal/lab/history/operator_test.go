@@ -18,7 +18,8 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/lab/history/meaning"
 	"github.com/tidewell-grid/keelson/internal/level"
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/past"
+	"github.com/tidewell-grid/keelson/internal/recovery/restore"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -76,7 +77,7 @@ type saved struct {
 	events []event
 }
 
-func (s saved) read() *recovery.Backup { return must(recovery.ReadBackup(bytes.NewReader(s.file))) }
+func (s saved) read() *past.Backup { return must(past.ReadBackup(bytes.NewReader(s.file))) }
 
 func newOperator(r *rand.Rand, c conditions) *operator {
 	o := &operator{conditions: c, rand: r}
@@ -273,17 +274,17 @@ func (o *operator) restoreFrom(from, way, undo int, failing int64) error {
 		way = fromASurvivor
 	}
 	undone, afterwards := o.expect(backup, way, undo)
-	request := func() recovery.Request {
+	request := func() restore.Request {
 		source := backup.read()
 		switch source.Stale = way != toABackup; way {
 		case toTheEnd:
 			source = nil
 		case toAnIndex:
-			return recovery.Request{To: source.State.Position().Index, Undo: undone}
+			return restore.Request{To: source.State.Position().Index, Undo: undone}
 		case fromRolledBackDisks:
 			o.halt(source.State)
 		}
-		return recovery.Request{From: source, Undo: undone}
+		return restore.Request{From: source, Undo: undone}
 	}
 	store := &failingReads{Store: o.cluster.store}
 	if o.faults {

@@ -15,7 +15,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/lab/history/meaning"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/restore"
 )
 
 // In these histories the raw rows expire and their objects go, and then every disk is lost.
@@ -88,7 +88,7 @@ func (o *operator) loseDisks(down time.Duration) error {
 	o.node.stop()
 	time.Sleep(down)
 	o.say("restore")
-	_, err := o.restoreBy(recovery.Request{}, o.cluster.store)
+	_, err := o.restoreBy(restore.Request{}, o.cluster.store)
 	o.startNode()
 	return err
 }

@@ -106,7 +106,7 @@ var plants = []plant{
 		{"internal/lab/history/restore.go", "p.backUp(40 * time.Minute)", "p.backUp(0)"},
 	}},
 	{"a restore brings back erased rows", undeleted, []edit{
-		{"internal/recovery/repeat.go", "for _, order := range orders {", "for _, order := range orders[:0] {"},
+		{"internal/recovery/restore/repeat.go", "for _, order := range orders {", "for _, order := range orders[:0] {"},
 	}},
 
 	{"expiry does not wait for a rollup", uncounted, []edit{
@@ -189,11 +189,11 @@ var plants = []plant{
 	}},
 	{"a restore vouches for the time that it lost", uncounted, []edit{
 		{rules + "doubt.go", "s.doubt(t.Name, model.Span{", "_ = (model.Span{"},
-		{"internal/recovery/begin.go", "range r.Doubted {", "range r.Doubted[:0] {"},
-		{"internal/recovery/begin.go", "if r.DoubtsAll {", "if false {"},
+		{"internal/recovery/restore/begin.go", "range r.Doubted {", "range r.Doubted[:0] {"},
+		{"internal/recovery/restore/begin.go", "if r.DoubtsAll {", "if false {"},
 	}},
 	{"a lost forecast puts all of the future in doubt", "never says that it is whole", []edit{
-		{"internal/recovery/later.go", "times.Add(spans.Clip(file.Span, future))", "times.Add(model.Span{Min: future.Min, Max: file.Span.Max})"},
+		{"internal/recovery/restore/later.go", "times.Add(spans.Clip(file.Span, future))", "times.Add(model.Span{Min: future.Min, Max: file.Span.Max})"},
 	}},
 	{"a late point remakes a widened window from a part", "was widened to", []edit{
 		{rules + "delete.go", "s.windowsOf(r).Widened(cut)", "_ = cut"},

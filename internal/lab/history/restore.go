@@ -16,7 +16,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/lab/history/meaning"
 	"github.com/tidewell-grid/keelson/internal/machine"
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/past"
+	"github.com/tidewell-grid/keelson/internal/recovery/restore"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
@@ -103,7 +104,7 @@ func (p *player) restoreAnd(w words, check func() error) error {
 }
 
 // awaited returns, by table, the rollups for which a restore has paused its retention.
-func awaited(report *recovery.Report) map[string][]string {
+func awaited(report *past.Report) map[string][]string {
 	rollups := map[string][]string{}
 	for _, eased := range report.Eased {
 		rollups[eased.Table] = eased.Awaits
@@ -112,9 +113,9 @@ func awaited(report *recovery.Report) map[string][]string {
 }
 
 // lose tells the model of the lost files, from the foot of each chain up.
-func (p *player) lose(missing []recovery.MissingFile, victims []string) error {
+func (p *player) lose(missing []past.MissingFile, victims []string) error {
 	tables := p.model.Tables()
-	slices.SortStableFunc(missing, func(a, b recovery.MissingFile) int {
+	slices.SortStableFunc(missing, func(a, b past.MissingFile) int {
 		return slices.Index(tables, a.Table) - slices.Index(tables, b.Table)
 	})
 	for _, f := range missing {
@@ -145,8 +146,8 @@ func (p *player) lose(missing []recovery.MissingFile, victims []string) error {
 }
 
 // eraseAgain holds a restore to its report: it repeats every delete, and says where that fails.
-func (p *player) eraseAgain(e erasure, report *recovery.Report) error {
-	i := slices.IndexFunc(report.Deletes, func(d recovery.Delete) bool { return d.ID == e.id })
+func (p *player) eraseAgain(e erasure, report *past.Report) error {
+	i := slices.IndexFunc(report.Deletes, func(d past.Delete) bool { return d.ID == e.id })
 	if i >= 0 && report.Deletes[i].Record != nil && !e.drops {
 		return p.eraseByRecord(e, report.Deletes[i])
 	}
@@ -186,7 +187,7 @@ func (p *player) eraseAgain(e erasure, report *recovery.Report) error {
 }
 
 // eraseByRecord takes the delete's points from their raw table, whichever rollup it named.
-func (p *player) eraseByRecord(e erasure, d recovery.Delete) error {
+func (p *player) eraseByRecord(e erasure, d past.Delete) error {
 	for _, rollup := range d.Resumes {
 		if err := p.model.Resume(rollup); err != nil {
 			return err
@@ -229,38 +230,38 @@ func (p *player) pickVictims(w words) (keys []string, err error) {
 	return keys, nil
 }
 
-func (p *player) restoreCluster(from *backup, destroy []string) (*recovery.Report, error) {
+func (p *player) restoreCluster(from *backup, destroy []string) (*past.Report, error) {
 	for _, key := range destroy {
 		if err := p.cluster.store.Delete(context.Background(), []string{key}); err != nil {
 			return nil, err
 		}
 	}
-	source := must(recovery.ReadBackup(&from.stored))
-	return p.restoreBy(recovery.Request{From: source, To: source.State.Position().Index}, p.cluster.store)
+	source := must(past.ReadBackup(&from.stored))
+	return p.restoreBy(restore.Request{From: source, To: source.State.Position().Index}, p.cluster.store)
 }
 
 // restoreBy restores a cluster whose node has stopped. The plan reads the bucket through a store.
-func (p *player) restoreBy(request recovery.Request, store bucket.Store) (*recovery.Report, error) {
+func (p *player) restoreBy(request restore.Request, store bucket.Store) (*past.Report, error) {
 	if err := p.cluster.archive(); err != nil {
 		return nil, err
 	}
-	cfg := recovery.Config{Runtime: machine.System(), Store: store}
-	restore, err := recovery.Plan(context.Background(), cfg, request)
-	if _, request.Widen = errors.AsType[*recovery.WidenedError](err); request.Widen {
-		restore, err = recovery.Plan(context.Background(), cfg, request)
+	cfg := restore.Config{Runtime: machine.System(), Store: store}
+	plan, err := restore.Plan(context.Background(), cfg, request)
+	if _, request.Widen = errors.AsType[*restore.WidenedError](err); request.Widen {
+		plan, err = restore.Plan(context.Background(), cfg, request)
 	}
 	if err == nil {
-		err = restore.Apply(context.Background(), recovery.Options{ExpectWriters: 1})
+		err = plan.Apply(context.Background(), restore.Options{ExpectWriters: 1})
 	}
 	if err != nil {
 		return nil, err
 	}
-	widened := slices.ContainsFunc(restore.Deletes, func(d recovery.Delete) bool { return d.TakesMore() })
+	widened := slices.ContainsFunc(plan.Deletes, func(d past.Delete) bool { return d.TakesMore() })
 	if widened != request.Widen {
 		return nil, fmt.Errorf("the restore asked to widen a delete: %t, and has widened one: %t", request.Widen, widened)
 	}
 	p.refound()
-	return &restore.Report, nil
+	return &plan.Report, nil
 }
 
 // loseEveryDisk restores the cluster to the end of its archive. The model is told nothing, since nothing may change.
@@ -270,7 +271,7 @@ func (p *player) loseEveryDisk(w words) error {
 		return err
 	}
 	p.node.stop()
-	report, err := p.restoreBy(recovery.Request{}, p.cluster.store)
+	report, err := p.restoreBy(restore.Request{}, p.cluster.store)
 	if p.node = startNode(p.cluster, p.options.Logger); err == nil && !report.Lossless {
 		err = fmt.Errorf("the restore may have lost something: %+v", report)
 	}

@@ -106,13 +106,13 @@ func (o *operator) live() error {
 const recoveryCode = "internal/recovery/"
 
 var restorePlants = []plant{
-	{"a replay stops before the end", "has|report", []edit{{recoveryCode + "history.go", "after, min(through, end.Last.Index), h.Runtime.Now()", "after, min(through, end.Last.Index-3), h.Runtime.Now()"}}},
-	{"a survivor that lags is restored", "has|report", []edit{{recoveryCode + "source.go", "backup.Stale && request.To == 0", "false"}}},
-	{"a fork is trusted", "has|report", []edit{{recoveryCode + "source.go", "case lags || forked || !r.continues(view, last):", "case lags:"}}},
-	{"an undone delete is repeated later", "should have", []edit{{recoveryCode + "later.go", "append(r.Undone, report.Undone...);", "append(r.Undone, report.Undone[:0]...);"}}},
+	{"a replay stops before the end", "has|report", []edit{{recoveryCode + "past/history.go", "after, min(through, end.Last.Index), h.Runtime.Now()", "after, min(through, end.Last.Index-3), h.Runtime.Now()"}}},
+	{"a survivor that lags is restored", "has|report", []edit{{recoveryCode + "restore/source.go", "backup.Stale && request.To == 0", "false"}}},
+	{"a fork is trusted", "has|report", []edit{{recoveryCode + "restore/source.go", "case lags || forked || !r.continues(view, last):", "case lags:"}}},
+	{"an undone delete is repeated later", "should have", []edit{{recoveryCode + "restore/later.go", "append(r.Undone, report.Undone...);", "append(r.Undone, report.Undone[:0]...);"}}},
 	{"a delete on a rollup counts as applied when nothing refuses it", "erased", []edit{{rules + "repeat.go", "if points.Min <= points.Max {", "if false {"}}},
-	{"an unreadable checkpoint counts as none", "has|report|no checkpoint", []edit{{recoveryCode + "history.go", "case err != nil && !isGone(err):", "case false:"}}},
-	{"a restore that loses nothing doubts the past", "not called whole", []edit{{recoveryCode + "begin.go", "if r.DoubtsAll {", "if true {"}}},
+	{"an unreadable checkpoint counts as none", "has|report|no checkpoint", []edit{{recoveryCode + "past/history.go", "case err != nil && !isGone(err):", "case false:"}}},
+	{"a restore that loses nothing doubts the past", "not called whole", []edit{{recoveryCode + "restore/begin.go", "if r.DoubtsAll {", "if true {"}}},
 }
 
 func TestPlantedRestoreBugsAreFound(t *testing.T) {
@@ -123,7 +123,7 @@ const erasuresCode = "internal/state/erasures/erasures.go"
 
 var recordPlants = []plant{
 	{"a copy repeats no delete from a rollup beside it", "the copy of", []edit{
-		{recoveryCode + "copy_deletes.go", "case finding == erasures.Untouched:", "case finding == erasures.Untouched, !slices.Contains(s.Tables, erasure.Table):"},
+		{recoveryCode + "copies/copy_deletes.go", "case finding == erasures.Untouched:", "case finding == erasures.Untouched, !slices.Contains(s.Tables, erasure.Table):"},
 	}},
 	{"a restore keeps a window that it cannot make again", "the copy of", []edit{{rules + "repeat.go", "direct && taken.Covers(cut) {", "direct && taken.Covers(cut) && false {"}}},
 	{"a record forgets the kept windows", "the copy of|" + shrunk, []edit{{erasuresCode, "!kept.Covers(spans.Clip(cut, points))", "!kept.Covers(spans.Clip(cut, points)) || true"}}},

@@ -9,7 +9,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/internal/lab/history/meaning"
 	"github.com/tidewell-grid/keelson/internal/machine"
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/restore"
 )
 
 const unsyncedIsLost = "an unsynced write is lost"
@@ -51,7 +51,7 @@ func (p *player) loseUnsynced(w words) error {
 	}
 	p.node.stop()
 	p.cluster.loseUnarchived()
-	report, err := p.restoreBy(recovery.Request{}, p.cluster.store)
+	report, err := p.restoreBy(restore.Request{}, p.cluster.store)
 	if p.node = startNode(p.cluster, p.options.Logger); err != nil {
 		return err
 	}

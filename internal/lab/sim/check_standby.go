@@ -12,7 +12,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/mirror"
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/past"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -93,7 +93,7 @@ func (r *region) promoteAlone(standby *bucket.Memory) (mirror.Outcome, error) {
 }
 
 // checkFirstState demands that a promoted cluster begins with the files that the old one had at some index, and can read them.
-func (r *region) checkFirstState(report *recovery.Report, store *bucket.Memory) {
+func (r *region) checkFirstState(report *past.Report, store *bucket.Memory) {
 	first, source := seedOf(report, store), model.Position{Index: report.Source.Index, Term: report.Source.Term}
 	r.checkObjects(store, first)
 	switch {
@@ -162,8 +162,8 @@ func (r *region) checkReport() {
 
 // demandCatchingUp waits until the cluster is told that the standby has all that is archived now.
 func (r *region) demandCatchingUp() {
-	cfg := recovery.Config{Runtime: machine.System(), Store: r.Cluster.store}
-	extent, err := recovery.FindExtent(context.Background(), cfg)
+	cfg := past.Bucket{Runtime: machine.System(), Store: r.Cluster.store}
+	extent, err := past.FindExtent(context.Background(), cfg)
 	if err == nil && !r.Until(catchUpWithin, clientPause, func() bool { return r.report().Index >= max(extent.End.Last.Index, 1) }) {
 		err = errors.New(r.report().Note)
 	}

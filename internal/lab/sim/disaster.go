@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/restore"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
@@ -114,7 +114,7 @@ func (d *disaster) awaitRestore(patience time.Duration) *Restoration {
 	switch {
 	case !d.Until(patience+time.Minute, clientPause, func() bool { return restoration.Done }):
 		d.violate(Restored, "a restore has not ended")
-	case errors.Is(restoration.Err, recovery.ErrAlive):
+	case errors.Is(restoration.Err, restore.ErrAlive):
 		d.note("operator", "a restore loses to the writers")
 	}
 	return restoration

@@ -306,9 +306,9 @@ var missingRules = []plant{
 var restorePlants = []plant{
 	{"a restore skips a hole", Restored, nil, []edit{
 		{"storage/archive/read.go", "hole = cmp.Or(hole, fmt.Errorf(\"%w: %w\", ErrHole, err))", "previous, hole = nil, cmp.Or(hole)"},
-		{"recovery/history.go", "err == nil && segment.Start().Index > at", "false"},
-		{"recovery/history.go", "if err := s.Replay(e.Logged); err != nil {", "if err := s.Replay(e.Logged); false {"},
-		{"recovery/history.go", "if e.hash == 0 {", "if true {"},
+		{"recovery/past/history.go", "err == nil && segment.Start().Index > at", "false"},
+		{"recovery/past/history.go", "if err := s.Replay(e.Logged); err != nil {", "if err := s.Replay(e.Logged); false {"},
+		{"recovery/past/history.go", "if e.hash == 0 {", "if true {"},
 	}},
 	{"an answer before the archive has it is missing from a restore", Restored, nil, []edit{
 		{"cluster/voter/archive.go", "c.archive.Await(c.awake, appliedLog{c}, at, done)", "done(at, nil)"},
@@ -334,15 +334,15 @@ var restorePlants = []plant{
 		{"node/unarchived.go", "replay(stored, archived)", "replay(voter.Stored{State: stored.State}, archived)"},
 	}},
 	{"a restore takes the shortest of the survivors' logs", Restored, nil, []edit{
-		{"recovery/survivors.go", "range r.watcher.roll.givers()", "range slices.Backward(r.watcher.roll.givers())"},
+		{"recovery/restore/survivors.go", "range r.watcher.roll.givers()", "range slices.Backward(r.watcher.roll.givers())"},
 	}},
 	{"a survivor leaves only what it knows to be committed", Restored, []string{"APlainCommitSurvivesTheLossOfMostDisks"}, []edit{
 		{"cluster/voter/unarchived.go", "c.log.last()", "c.applied"},
 	}},
 	{"survivors that can make a quorum need no watch", Restored, []string{"ARestoreWatchesSurvivorsThatAreEnoughForAMajority"}, []edit{
-		{"recovery/roll.go", "!has(Answered) ||", "true ||"},
+		{"recovery/restore/roll.go", "!has(Answered) ||", "true ||"},
 	}},
 	{"a restore does not wait out its watch", Restored, nil, []edit{
-		{"recovery/watch.go", "w.Runtime.Now().Sub(w.began) >= w.Watch.Patience", "true"},
+		{"recovery/restore/watch.go", "w.Runtime.Now().Sub(w.began) >= w.Watch.Patience", "true"},
 	}},
 }

@@ -13,7 +13,8 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/node"
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/past"
+	"github.com/tidewell-grid/keelson/internal/recovery/restore"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
@@ -37,30 +38,30 @@ type Restoration struct {
 	Err  error
 	// Index is where the restored state ends.
 	Index  uint64
-	Report *recovery.Report
+	Report *past.Report
 }
 
 // Restore begins the real restore, on a machine of its own that reaches only the bucket. It watches for the given time.
 // From its fence on, only the promises about restores are checked.
 func (c *Cluster) Restore(patience time.Duration) *Restoration {
-	return c.beginRestore(patience, recovery.Request{}, nil)
+	return c.beginRestore(patience, restore.Request{}, nil)
 }
 
-func (c *Cluster) beginRestore(patience time.Duration, request recovery.Request, read recovery.ReadDirectory) *Restoration {
+func (c *Cluster) beginRestore(patience time.Duration, request restore.Request, read restore.ReadDirectory) *Restoration {
 	c.note("operator", "a restore begins")
 	operator := &Node{Name: "operator", c: c, BucketLatency: 10 * time.Millisecond, operates: true}
 	operator.logger = slog.New(recorder{operator})
 	p, result := &process{c: c, node: operator}, &Restoration{Machine: operator}
 	operator.process, c.processes = p, append(c.processes, p)
-	cfg := recovery.Config{
+	cfg := restore.Config{
 		Runtime: p, Store: transfer.New(p, p.bucket(), bucketConnections).As(transfer.Archive), ReadDirectory: read,
-		Watch: recovery.Watch{Quiet: min(patience, 3*time.Second), Patience: patience, Ask: unheard, Place: c.Place},
+		Watch: restore.Watch{Quiet: min(patience, 3*time.Second), Patience: patience, Ask: unheard, Place: c.Place},
 	}
 	c.history.patience, c.history.closedAt = patience, 0
 	began, before := c.now, c.survival()
 	p.after(0, func() {
 		p.spawn(func() {
-			report, err := restore(cfg, request, func(planned *recovery.Report) { c.noteWatch(planned, c.now-began) })
+			report, err := planAndApply(cfg, request, func(planned *past.Report) { c.noteWatch(planned, c.now-began) })
 			if result.Done, result.Err = true, err; err != nil {
 				c.tracef(operator.Name, "the restore fails: %v", err)
 				return
@@ -74,13 +75,13 @@ func (c *Cluster) beginRestore(patience time.Duration, request recovery.Request,
 	return result
 }
 
-func restore(cfg recovery.Config, request recovery.Request, planned func(*recovery.Report)) (*recovery.Report, error) {
-	r, err := recovery.Plan(context.Background(), cfg, request)
+func planAndApply(cfg restore.Config, request restore.Request, planned func(*past.Report)) (*past.Report, error) {
+	r, err := restore.Plan(context.Background(), cfg, request)
 	if err != nil {
 		return nil, err
 	}
 	planned(&r.Report)
-	return &r.Report, r.Apply(context.Background(), recovery.Options{})
+	return &r.Report, r.Apply(context.Background(), restore.Options{})
 }
 
 // noteOperatorsPut sees each write of a restore that the bucket takes.
@@ -125,7 +126,7 @@ func (c *Cluster) rehearseWithHole() {
 	store, lost := c.store.Clone(), h.archived.Number-1-c.dice.Uint64N(min(h.archived.Number-2, 4))
 	must(0, store.Delete(context.Background(), []string{c.Chain().Key(lost)}))
 	report, err := restoreAtOnce(store)
-	if _, broken := errors.AsType[*recovery.BrokenError](err); broken {
+	if _, broken := errors.AsType[*past.BrokenError](err); broken {
 		c.Reached["a restore refuses a hole"]++
 	} else if err != nil {
 		c.violate(Restored, "a restore without segment %d fails, and does not say how far it can go: %v", lost, err)
@@ -134,13 +135,13 @@ func (c *Cluster) rehearseWithHole() {
 	}
 }
 
-func restoreAtOnce(store bucket.Store) (*recovery.Report, error) {
-	return restore(recovery.Config{Runtime: machine.System(), Store: store, Watch: recovery.Watch{Ask: unheard}}, recovery.Request{}, func(*recovery.Report) {})
+func restoreAtOnce(store bucket.Store) (*past.Report, error) {
+	return planAndApply(restore.Config{Runtime: machine.System(), Store: store, Watch: restore.Watch{Ask: unheard}}, restore.Request{}, func(*past.Report) {})
 }
 
 // checkRestored demands that a restored state is one of the history or of a survivor's log, that it has every answer which
 // waited for the archive, and that each of its files can be read.
-func (c *Cluster) checkRestored(report *recovery.Report, store *bucket.Memory, waited uint64) {
+func (c *Cluster) checkRestored(report *past.Report, store *bucket.Memory, waited uint64) {
 	h, source := &c.history, model.Position{Index: report.Source.Index, Term: report.Source.Term}
 	if !h.has(source) && !h.ends[source] && len(h.holders[source]) == 0 {
 		c.violate(Restored, "a restore ends at %v, which was never saved, and is in no survivor's log", source)
@@ -173,7 +174,7 @@ func (h *history) has(at model.Position) bool {
 	return at.Index <= h.last() && h.entries[at.Index-1].view.Position() == at
 }
 
-func seedOf(report *recovery.Report, store *bucket.Memory) *state.View {
+func seedOf(report *past.Report, store *bucket.Memory) *state.View {
 	return must(checkpoint.LoadKey(context.Background(), machine.System(), store, report.Seed)).View()
 }
 

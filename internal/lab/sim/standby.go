@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/mirror"
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/restore"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
@@ -240,7 +240,7 @@ func promote(cfg mirror.Config, loseTheRest bool) (mirror.Outcome, error) {
 	if err != nil {
 		return mirror.Outcome{}, err
 	}
-	return promotion.Apply(context.Background(), loseTheRest, recovery.Options{})
+	return promotion.Apply(context.Background(), loseTheRest, restore.Options{})
 }
 
 // farClient is the way from the second region to either bucket.

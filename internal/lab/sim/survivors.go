@@ -8,7 +8,8 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/node"
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/past"
+	"github.com/tidewell-grid/keelson/internal/recovery/restore"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -16,7 +17,7 @@ var errRuns = errors.New("the writer runs")
 
 // RestoreWithSurvivors is Restore by an operator who reaches the disk of each writer that is down, and names those that are empty as lost.
 func (c *Cluster) RestoreWithSurvivors(patience time.Duration) *Restoration {
-	var request recovery.Request
+	var request restore.Request
 	for _, n := range c.Nodes {
 		if _, member := c.View().Roster().Named(n.Name); member && n.Role == model.Writer && !n.Up() && n.storedID() == 0 {
 			request.Lost = append(request.Lost, n.Name)
@@ -62,16 +63,16 @@ func (c *Cluster) survival() survival {
 }
 
 // checkSurvivors demands that a restore has all that the writers which it has heard were holding, and claims no more than it has.
-func (c *Cluster) checkSurvivors(report *recovery.Report, before survival) {
+func (c *Cluster) checkSurvivors(report *past.Report, before survival) {
 	if c.history.forked() {
 		return
 	}
 	for _, writer := range report.Writers {
-		gave := writer.Account == recovery.Stopped || writer.Account == recovery.Answered
+		gave := writer.Account == past.Stopped || writer.Account == past.Answered
 		if held := before.held[writer.Name]; gave && held > report.Source.Index && !c.isPassedOverAsHalted(report, writer.Name, held) {
 			c.violate(Restored, "a restore ends at %d, and %s, which has %s, held entry %d", report.Source.Index, writer.Name, writer.Account, held)
 		}
-		if writer.Account == recovery.Answered {
+		if writer.Account == past.Answered {
 			c.Reached["a survivor answers a restore"]++
 		}
 	}
@@ -84,16 +85,16 @@ func (c *Cluster) checkSurvivors(report *recovery.Report, before survival) {
 }
 
 // isPassedOverAsHalted reports whether a restore rightly says that it does without a writer's log, which ends at an index, for a halt.
-func (c *Cluster) isPassedOverAsHalted(report *recovery.Report, name string, held uint64) bool {
+func (c *Cluster) isPassedOverAsHalted(report *past.Report, name string, held uint64) bool {
 	saysSo := func(caveat string) bool {
-		return strings.Contains(caveat, name+" ") && strings.Contains(caveat, recovery.ErrHaltedSnapshot.Error())
+		return strings.Contains(caveat, name+" ") && strings.Contains(caveat, restore.ErrHaltedSnapshot.Error())
 	}
 	return !report.EveryCommit && c.history.entries[held-1].view.Jobs().Halt() != "" && slices.ContainsFunc(report.Caveats, saysSo)
 }
 
 // noteWatch sees a restore that is about to fence. It may have cut its watch short only if it has accounted for every writer.
-func (c *Cluster) noteWatch(report *recovery.Report, watched time.Duration) {
-	silent := func(w recovery.OldWriter) bool { return w.Account == recovery.Silent }
+func (c *Cluster) noteWatch(report *past.Report, watched time.Duration) {
+	silent := func(w past.OldWriter) bool { return w.Account == past.Silent }
 	if watched < c.history.patience && !report.Alive && !slices.ContainsFunc(report.Writers, silent) {
 		c.note("operator", "a restore needs no watch")
 		c.history.patience, c.history.closedAt = 0, report.Source.Index

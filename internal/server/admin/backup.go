@@ -12,7 +12,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/level"
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/past"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -65,7 +65,7 @@ func (r Recovery) sendBackup(ctx context.Context, view *state.View, stale bool, 
 	if err := r.node.WriteSnapshot(ctx, pieces, view); err != nil {
 		return err
 	}
-	if err := recovery.EndBackup(pieces, stale); err != nil {
+	if err := past.EndBackup(pieces, stale); err != nil {
 		return err
 	}
 	return pieces.Flush()

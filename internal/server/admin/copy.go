@@ -8,7 +8,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/machine"
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/copies"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
@@ -40,11 +40,11 @@ func (r Recovery) CopyFiles(ctx context.Context, req *connect.Request[api.CopyFi
 	}
 	res := &api.CopyFilesResponse{}
 	if source := req.Msg.Source; source != nil {
-		deletes, err := recovery.CopySource{Index: source.Index, Tables: source.Tables, Window: req.Msg.Window.AsDuration(), Undo: source.Undo, Earlier: source.EarlierDeletes}.LaterDeletes(view)
+		deletes, err := copies.Source{Index: source.Index, Tables: source.Tables, Window: req.Msg.Window.AsDuration(), Undo: source.Undo, Earlier: source.EarlierDeletes}.LaterDeletes(view)
 		if err != nil {
 			return nil, err
 		}
-		res.DeletesThrough, res.RepeatedDeletes = view.Position().Index, recovery.Repeat(deletes, files, span)
+		res.DeletesThrough, res.RepeatedDeletes = view.Position().Index, copies.Repeat(deletes, files, span)
 		if len(files) == 0 {
 			for _, d := range deletes {
 				res.LaterDeletes = append(res.LaterDeletes, api.PendingDeleteOf(d))
@@ -52,7 +52,7 @@ func (r Recovery) CopyFiles(ctx context.Context, req *connect.Request[api.CopyFi
 		}
 	}
 	executor, objects := r.node.Format()
-	copier := recovery.Copier{Runtime: machine.System(), Executor: executor, Objects: objects, Store: r.store, Now: r.node.Now}
+	copier := copies.Copier{Runtime: machine.System(), Executor: executor, Objects: objects, Store: r.store, Now: r.node.Now}
 	copier.PartBytes = uint64(r.node.Budget().Memory(model.RewriteMemory).Size() / partsPerRewrite)
 	copies, err := copier.Copy(ctx, files, span, req.Msg.Into)
 	if err == nil && len(copies) > 0 {

@@ -10,7 +10,8 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/maintenance"
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/audit"
+	"github.com/tidewell-grid/keelson/internal/recovery/past"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -63,7 +64,7 @@ func (r Recovery) AuditBucket(ctx context.Context, _ *connect.Request[api.AuditB
 	res := &api.AuditBucketResponse{Index: before.Position().Index, Files: uint64(before.Catalog().Len()), SweepHeld: before.Jobs().Sweep().Held}
 	claims := maintenance.NewClaims(before, r.store)
 	res.SweptPrefixes = claims.Prefixes()
-	inventory, err := recovery.TakeInventory(ctx, machine.System(), r.store, before, func(o bucket.Object) error {
+	inventory, err := audit.Take(ctx, machine.System(), r.store, before, func(o bucket.Object) error {
 		swept, err := claims.Sweeps(ctx, o)
 		switch {
 		case swept:
@@ -92,7 +93,7 @@ func (r Recovery) AuditBucket(ctx context.Context, _ *connect.Request[api.AuditB
 	res.Unrecognized = inventory.Unrecognized[:min(len(inventory.Unrecognized), maxFindings)]
 	for file, size := range inventory.Mismatches() {
 		switch _, live := after.Catalog().Lookup(file.Table, file.ID, file.Span); {
-		case live && size == recovery.Absent:
+		case live && size == audit.Absent:
 			res.MissingCount, res.Missing = res.MissingCount+1, noted(res.Missing, api.FilesOf([]model.File{file})[0])
 		case live:
 			res.WrongSizeCount, res.WrongSize = res.WrongSizeCount+1, noted(res.WrongSize, api.FilesOf([]model.File{file})[0])
@@ -118,7 +119,7 @@ func (r Recovery) GetUntaken(ctx context.Context, _ *connect.Request[api.GetUnta
 	if err != nil {
 		return nil, err
 	}
-	objects, err := recovery.Untaken(ctx, r.store, view)
+	objects, err := past.Untaken(ctx, r.store, view)
 	return respond(&api.GetUntakenResponse{Objects: objects}, err)
 }
 

@@ -1,0 +1,136 @@
+package copies
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/erasures"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Source is a table in a backup.
+type Source struct {
+	// Index is the backup's.
+	Index uint64
+	// Tables is what ChainOf has returned, and Window that of a rollup.
+	Tables []string
+	Window time.Duration
+	// Undo holds the indexes of the deletes whose rows are wanted.
+	Undo []uint64
+	// Earlier is what DeletesFrom has returned for the backup.
+	Earlier [][]byte
+}
+
+// ChainOf returns a table, and then those that it is made from.
+func ChainOf(view *state.View, table string) []string { return view.Jobs().SourceOf(table).Chain }
+
+// DeletesFrom returns the ids of the deletes that a state has had, and that may concern a chain. A restore repeats some
+// under new indexes.
+func DeletesFrom(view *state.View, chain []string) (ids [][]byte) {
+	for _, erasure := range view.Deletes() {
+		record := erasure.Record
+		if record.MaybeRollup || slices.Contains(chain, record.Raw) || slices.Contains(chain, record.Named) {
+			ids = append(ids, erasure.Delete.Id)
+		}
+	}
+	return ids
+}
+
+// CheckRemade refuses to copy a rollup's windows that a backup holds with erased rows, since nothing would ever make
+// them again. The caller may name those deletes in undo. It returns the rest of undo, which must be later deletes.
+func CheckRemade(backup *state.View, table string, span model.Span, undo []uint64) (later []uint64, _ error) {
+	unremade := backup.Jobs().UnremadeDeletes(table, span, backup)
+	for _, index := range unremade {
+		if !slices.Contains(undo, index) {
+			return nil, model.Refuse(model.Precondition, "the backup was taken before %q had made its windows again after the delete at index %d, so they may count erased rows: "+
+				"copy the raw table or a later backup, leave those windows out with --from and --to, or add --undo %[2]d to copy them as they were", table, index)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(undo), func(index uint64) bool { return slices.Contains(unremade, index) }), nil
+}
+
+// LaterDeletes returns those that a copy must repeat, or erased rows would return. A drop is not among them: to ask
+// for the copy of a dropped table is to ask for those very rows.
+func (s Source) LaterDeletes(now *state.View) (deletes []model.Delete, _ error) {
+	if len(s.Tables) == 0 {
+		return nil, model.Refuse(model.Invalid, "the source names no table")
+	}
+	unfound, earlier := slices.Clone(s.Undo), map[string]bool{}
+	for _, id := range s.Earlier {
+		earlier[string(id)] = true
+	}
+	for _, erasure := range now.Deletes() {
+		d := erasure.Delete
+		if d.Index <= s.Index || earlier[string(d.Id)] {
+			continue
+		}
+		span, finding := erasures.TakenFrom(erasure, erasures.Source{Chain: s.Tables, Window: s.Window})
+		switch {
+		case finding == erasures.Untouched:
+		case slices.Contains(s.Undo, d.Index):
+			unfound = slices.DeleteFunc(unfound, func(index uint64) bool { return index == d.Index })
+		case erasure.Record.Drop, finding == erasures.Inexact && tookNoShard(erasure):
+		case finding != erasures.Exact || erasure.Record.MaybeDrop:
+			return nil, s.refuse(erasure, finding)
+		default:
+			deletes = append(deletes, model.Delete{Index: d.Index, Shard: erasure.Record.Shard, Span: span, Tags: tables.Preview(d).Tags, TagKey: erasures.TagKey(d)})
+		}
+	}
+	switch {
+	case mayHaveForgottenDeletes(now, s.Index):
+		return nil, model.Refuse(model.Precondition, "the cluster no longer remembers every delete since that backup: add --undo-all, and repeat on the copy those that must hold")
+	case len(unfound) > 0:
+		return nil, model.Refuse(model.NotFound, "index %d is not that of a delete from this table since the backup; `keelson history` shows the index of each", unfound[0])
+	}
+	slices.SortFunc(deletes, func(a, b model.Delete) int { return cmp.Compare(a.Index, b.Index) })
+	return deletes, nil
+}
+
+// tookNoShard reports whether a delete named a shard, and has found no rows of it.
+func tookNoShard(erasure *logpb.Erasure) bool {
+	return erasure.Record.Shard != nil && erasure.Finished != 0 && erasure.Parts[0].Files == 0
+}
+
+// refuse says why a copy cannot repeat a delete.
+func (s Source) refuse(erasure *logpb.Erasure, finding erasures.Finding) error {
+	index, named := erasure.Delete.Index, erasure.Record.Named
+	switch {
+	case finding == erasures.Unsure:
+		return model.Refuse(model.Precondition, "the cluster does not know whether %q was a rollup of %q at the delete at index %d: add --undo %[3]d, and if it was, repeat that delete on the copy",
+			named, s.Tables[0], index)
+	case erasure.Record.MaybeDrop:
+		return model.Refuse(model.Precondition, "index %d took every row of %q, and the cluster no longer remembers whether that was a drop or a delete: add --undo %[1]d to copy them all the same", index, named)
+	case erasure.Record.Shard != nil:
+		return model.Refuse(model.Precondition, "the delete at index %d took one shard of %q, and a rollup's rows mix the shards: add --undo %[1]d to copy them all the same", index, named)
+	}
+	return model.Refuse(model.Precondition, "nothing shows which rows of the rollup %q count the points of the delete at index %d: add --undo %[2]d, and delete those from the copy", s.Tables[0], index)
+}
+
+func mayHaveForgottenDeletes(view *state.View, after uint64) bool {
+	for erasure := range view.Jobs().Erased() {
+		if erasure.Finished <= after {
+			return false
+		}
+	}
+	return view.Jobs().ForgottenErasures() > 0
+}
+
+// Repeat hides the rows of some deletes in the files of a copy. It returns the index of each that may take a row within a span.
+func Repeat(deletes []model.Delete, files []model.File, span model.Span) (indexes []uint64) {
+	for _, d := range deletes {
+		taken := spans.Clip(d.Span, span)
+		for i := range files {
+			file := &files[i]
+			if taken.Min <= taken.Max && taken.Overlaps(file.Span) && (d.Shard == nil || *d.Shard == file.Shard) {
+				file.PendingDeletes = append(slices.Clip(file.PendingDeletes), d)
+				indexes = append(indexes, d.Index)
+			}
+		}
+	}
+	return slices.Compact(indexes)
+}

@@ -1,0 +1,77 @@
+package restore_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+)
+
+func TestARestoredRetentionTakesNoRowThatTheLostHistoryKept(t *testing.T) {
+	keep := func(keep int64) *logpb.Order {
+		return &logpb.Order{Table: "wind", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Retention, Keep: keep}}}
+	}
+	pause := func(kind jobs.Kind) *logpb.Order {
+		return &logpb.Order{Table: "wind", Action: &logpb.Order_Pause{Pause: kind}}
+	}
+	cleared := &logpb.Order{Table: "wind", Action: &logpb.Order_Clear{Clear: jobs.Retention}}
+	resumed := &logpb.Order{Table: "wind", Action: &logpb.Order_Resume{Resume: jobs.Retention}}
+	rollup := &logpb.Order{Table: "wind", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Rollup, Into: "later", Window: hour}}}
+	for name, c := range map[string]struct {
+		later  []*logpb.Order
+		keep   int64
+		paused bool
+	}{
+		"as it was":       {keep: 2 * hour},
+		"longer":          {later: []*logpb.Order{keep(3 * hour)}, keep: 3 * hour},
+		"shorter":         {later: []*logpb.Order{keep(hour)}, keep: 2 * hour},
+		"longer at first": {later: []*logpb.Order{keep(3 * hour), keep(hour)}, keep: 3 * hour},
+		"cleared":         {later: []*logpb.Order{cleared}},
+		"set anew":        {later: []*logpb.Order{cleared, keep(3 * hour)}},
+		"paused":          {later: []*logpb.Order{pause(jobs.Retention)}, keep: 2 * hour, paused: true},
+		"resumed":         {later: []*logpb.Order{pause(jobs.Retention), resumed}, keep: 2 * hour, paused: true},
+		"a later rollup":  {later: []*logpb.Order{rollup}, keep: 2 * hour, paused: true},
+		"a paused rollup": {later: []*logpb.Order{pause(jobs.Rollup)}, keep: 2 * hour, paused: true},
+	} {
+		for _, at := range []level.Level{level.Four, level.Newest} {
+			for _, checkpointed := range []bool{false, true} {
+				r := newRuinAt(t, at)
+				r.setRollup(t, "hours")
+				r.retain(t, "wind", 2*hour)
+				r.checkpoint(t)
+				r.Pass(time.Second)
+				first, second := r.backUp(t), r.backUp(t)
+				for _, order := range c.later {
+					r.leaveReceipt(t, r.order(t, order))
+				}
+				if checkpointed {
+					r.checkpoint(t)
+				}
+				r.Pass(time.Second)
+				for i, backup := range []*state.State{first, second} {
+					h := r.restore(t, from(backup))
+					if got := h.State.View().Jobs().Table("wind").Retention; got.GetKeep() != c.keep || got.GetPaused() != c.paused {
+						t.Errorf("%s, at level %d, with a checkpoint: %v: restore %d gives %v", name, at, checkpointed, i+1, got)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestAnUndoneDropHasItsRetention(t *testing.T) {
+	r := newRuin(t)
+	r.retain(t, "wind", hour)
+	backup := r.backUp(t)
+	r.retain(t, "wind", 2*hour)
+	drop := r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Drop{Drop: r.ID().Bytes()}})
+	r.checkpoint(t)
+	request := from(backup)
+	request.Undo = []uint64{drop}
+	if got := r.restore(t, request).State.View().Jobs().Table("wind").Retention; got.GetKeep() != 2*hour {
+		t.Errorf("the retention is %v", got)
+	}
+}

@@ -1,0 +1,38 @@
+package restore
+
+import (
+	"slices"
+
+	"github.com/tidewell-grid/keelson/internal/recovery/past"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// InDoubt returns, for each raw table that is rolled up, the ranges in which an applied restore may have given up
+// points. Its rollups are not called whole there until an operator vouches for them.
+func (r *Restore) InDoubt() (ranges []past.Range) {
+	work, clock := r.past.source.Jobs(), r.past.source.Clock()
+	if r.Lossless {
+		return slices.DeleteFunc(slices.Clone(r.Doubted), func(rows past.Range) bool { return len(work.Table(rows.Table).Targets) == 0 })
+	}
+	for _, t := range work.SortedTables() {
+		if t.Rollup != nil || len(t.Targets) == 0 {
+			continue
+		}
+		var delay int64
+		for rollup := range work.RollupsOf(t.Name) {
+			delay = max(delay, rollup.Delay)
+		}
+		skipped := model.Span{Min: spans.Plus(min(clock.Wall, clock.Now), -delay), Max: max(clock.Present().UnixNano(), r.Start.Time.UnixNano())}
+		if r.DoubtsAll {
+			skipped.Min = model.AllTime().Min
+		}
+		for _, rows := range r.Doubted {
+			if rows.Table == t.Name && !skipped.Covers(past.SpanOf(rows.From, rows.To)) {
+				ranges = append(ranges, rows)
+			}
+		}
+		ranges = append(ranges, past.RangeOf(t.Name, skipped))
+	}
+	return ranges
+}
