@@ -168,6 +168,16 @@ func (t *table) shows(span Span) bool {
 	return false
 }
 
+// surelyShows is shows without the points that retention may have taken while nobody looked.
+func (t *table) surelyShows(span Span) bool {
+	for p, s := range t.points {
+		if s.shown && span.holds(p.Time) && (s.duty != free || s.cause != expired) {
+			return true
+		}
+	}
+	return false
+}
+
 // change gives a new standing to each point that the table has been told of.
 func (t *table) change(to func(Point, *standing)) {
 	for p, s := range t.points {

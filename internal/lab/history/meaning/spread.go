@@ -24,7 +24,7 @@ func (m *Model) SpreadOf(name string, span Span, choice string) (Spread, error) 
 		return spread, nil
 	}
 	for _, below := range m.downward(t)[1:] {
-		if below.shows(touched) {
+		if below.surelyShows(touched) {
 			return spread, fmt.Errorf("a delete from %s was accepted, though %s has points there", name, below.name)
 		}
 	}
