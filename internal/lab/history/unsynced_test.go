@@ -15,6 +15,6 @@ func TestHistoriesThatLoseUnsyncedWrites(t *testing.T) {
 
 func TestPlantedBugsOfUnsyncedWritesAreFound(t *testing.T) {
 	findPlants(t, []plant{
-		{"an unsynced write leaves no trace", uncounted, []edit{{recoveryCode + "unsynced.go", "if !r.EveryCommit {", "if false {"}}},
+		{"an unsynced write leaves no trace", uncounted, []edit{{recoveryCode + "restore/unsynced.go", "if !r.EveryCommit {", "if false {"}}},
 	}, "^TestHistoriesThatLoseUnsyncedWrites$", "-seeds")
 }

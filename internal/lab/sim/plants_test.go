@@ -340,7 +340,7 @@ var restorePlants = []plant{
 		{"cluster/voter/unarchived.go", "c.log.last()", "c.applied"},
 	}},
 	{"survivors that can make a quorum need no watch", Restored, []string{"ARestoreWatchesSurvivorsThatAreEnoughForAMajority"}, []edit{
-		{"recovery/restore/roll.go", "!has(Answered) ||", "true ||"},
+		{"recovery/restore/roll.go", "!has(past.Answered) ||", "true ||"},
 	}},
 	{"a restore does not wait out its watch", Restored, nil, []edit{
 		{"recovery/restore/watch.go", "w.Runtime.Now().Sub(w.began) >= w.Watch.Patience", "true"},
