@@ -32,8 +32,37 @@ It lived in ten packages, had [five mechanisms for its deadline](undo-promises.m
 - The replay could undo more orders whose successors built on them, such as the first of two changes of one retention. Those are now refused until both are named.
 - A merge cannot join rows from before and after a delete that would match both. Telling them apart would need an index in each row.
 
+## 100,000 hidden deletes
+
+With 10,000 on its table a query took up to 100 times as long. Each listing gave each file its own list, which the engine hashed for its cache and indexed by tag, for every query anew.
+Each landing also encoded the table's deletes twice for the readers, and copied the list of all open erasures.
+
+| Option | Verdict |
+|---|---|
+| Remember each file's exact list | Files that were written between deletes each have another. A thousand would take 500 MB. |
+| An interval tree in the state | It finds a file's deletes quickly, but one of all time is in every list, and the engine would still index each. |
+| A new field in place of `PendingDeletes` | A reader that overlooks it shows deleted rows. |
+| **A tail of one shared list, on request** | Chosen. A reader that ignores the sharing is only slow. The engine's digest goes by the deletes that overlap the file, or every new delete would empty the cache. |
+
+A first draft gave every listing the shared tail. That would have made `File.Hides` of an embedded database thousands of times slower under deletes of an hour each.
+
+`BenchmarkAQueryAmongHiddenDeletes` in `internal/lab/history`, in ms, on four cores of a crowded machine. The two builds ran at different times, so compare within a row.
+
+| Query | Build | No deletes | Of all time | Of an hour each | Half and half |
+|---|---|---|---|---|---|
+| A refresh | Before | 1.5 | 173 | 9.9 | 116 |
+| | After | 0.51 | 0.67 | 0.58 | 0.73 |
+| One turbine | Before | 2.8 | 263 | 18 | 130 |
+| | After | 1.8 | 2.2 | 1.9 | 2.1 |
+| A scan | Before | 66 | 367 | 87 | 158 |
+| | After | 33 | 31 | 37 | 35 |
+
+In `BenchmarkHiddenDeletes` of `state/tables`, a tick, a rollup's landing and the choice of a merge take no longer with 100,000 than with none, a reader's patch included. A delete and its undo take 3 ms.
+Before, that benchmark had not saved its deletes after several minutes.
+
 ## What is left
 
-- **The aim of 100,000 hidden deletes at a fifth more cost is missed.** At 20,000, on ten tables and a crowded machine, a query went from 2 ms to between 6 and 14, and a writer from 100 MB to 440 MB with no limit on its memory. Writes kept their speed. Every listing gives each file all the deletes that may touch it, and a table's record is encoded whole whenever it changes. Both want the deletes indexed by tag, and stored in chunks.
+- **A hidden delete takes 2.2 KB on every node,** so 100,000 take 220 MB. A full writer refuses more, and nothing protects a smaller reader. To store the erasures encoded would save about a third, by our estimate.
+- **An exact list still costs its length.** To list an old file with 5,000 deletes takes 2 ms. The API, a fold of old files and the note of a rewrite's outputs pay that.
 - **A delete's receipt in the bucket keeps its tag values,** and so does the report of a restore that repeats it. Both are written once and mirrored once, so to replace them needs a job of its own.
 - **A backup's list of tables can miss one** that was made, and emptied by a client's own removals, in the seconds between the backup's state and its hold.

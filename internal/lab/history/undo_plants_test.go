@@ -23,7 +23,7 @@ var undoPlants = []struct {
 	{"a merge forgets the rows that it has carried", `seed \d+: `, byTheModel,
 		edit{"state/tables/generation.go", "f.AsOf, f.Cleaned = g.ceiling-1, read", "f.Cleaned = read"}},
 	{"a job removes rows before their delete is final", `seed \d+: `, byTheModel,
-		edit{"state/tables/generation.go", "if slices.ContainsFunc(f.PendingDeletes, isRevocable) {", "if false {"}},
+		edit{"state/tables/hiding.go", "{ h.AnnotateApplied(f, notFinal-1) }", "{ h.Annotate(f) }"}},
 	{"an undo makes no window due", `seed \d+: `, byTheModel,
 		edit{"state/tables/revoke.go", "range r.thinnedBy(d) {", "range r.thinnedBy(d)[:0] {"}},
 	{"an expiry takes the rows of a thinned window", `never counts|has lost|does not count`, []string{"-run", "^TestUndosThatMustBeDone$", "."},
