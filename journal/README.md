@@ -132,6 +132,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [How fast points can be written and merged](write-speed.md): Why are merged files divided into stripes?
 - [Cheaper and quicker writes](ingest-cost.md): What does a point cost a writer?
 - [Short writes](short-writes.md): What does a write wait for, and what do the pause, early copies and `no_sync` gain?
+- [Deviations, energy, states and percentiles](details.md): What must a window keep, so that windows join exactly?
 - [When a rollup may stand in](stand-ins.md): Why does an answer not depend on the table that it is read from?
 - [Serving InfluxQL](influxql.md): Why InfluxQL, and why InfluxDB's own evaluator?
 - [A field of several types](mixed-types.md): Which type does a column get, and why did that depend on how it was read?

@@ -151,3 +151,32 @@ func BenchmarkDetails(b *testing.B) {
 		}
 	}
 }
+
+func TestAWindowFromBeforeDeviationsLeavesNoneInTheWindowAboveIt(t *testing.T) {
+	n := newFakeNode()
+	for hour, level := range []int{host.SquaresLevel - 1, host.SquaresLevel} {
+		start := time.Duration(hour) * time.Hour
+		task := enginetest.Hourly("m", "hourly", 0)
+		n.AtLevel, task.Span = level, points.Window(int64(start), time.Hour)
+		n.MustWrite(t, fmt.Sprintf("m f=1 %d\nm f=3 %d", start, start+1))
+		earlier := n.FilesOf("hourly", model.AllTime()) // MustRollUp replaces all.
+		n.MustRollUp(t, task)
+		n.Files = append(n.Files, earlier...)
+	}
+	n.MustRollUp(t, model.RollupTask{Table: "hourly", Into: "daily", Window: 24 * time.Hour, Span: model.AllTime()})
+	selector := query.Selector{Table: "hourly", Span: points.Window(int64(time.Hour), time.Hour), Fields: []string{"f"}}
+	if got := detailRows(t, n, selector, 0)[""].Scatter.Deviation(); got != math.Sqrt2 {
+		t.Errorf("the new window has the deviation %v", got)
+	}
+	snapshot, err := n.Queries.Snapshot(t.Context(), model.Freshness{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer snapshot.Close()
+	for _, selector.Table = range []string{"hourly", "daily"} {
+		selector.Span = model.AllTime()
+		if _, err := snapshot.Aggregate(t.Context(), selector, query.Aggregation{Needs: query.Deviation}); !strings.Contains(fmt.Sprint(err), "before an upgrade") {
+			t.Errorf("%s was not refused: %v", selector.Table, err)
+		}
+	}
+}
