@@ -32,6 +32,9 @@ func (w *worker) prepareAddition(ctx context.Context, view *state.View, record *
 	if view.Jobs().Counted(view.Jobs().RollupOf(record), rollup.Span) != job.AddsTo {
 		return effects{}
 	}
+	if mayShowMore(view, record.Into, rollup.Span) {
+		return effects{failure: errNoAddition, splits: true}
+	}
 	events, err := eventsAfter(w.Replica, record.Table, job.AddsTo, view)
 	task, found := additionOf(rollup, events, view)
 	if err != nil || !found || slices.ContainsFunc(slices.Concat(task.Inputs, task.Merged), func(f model.File) bool { return !w.owns(f) }) {
@@ -51,6 +54,17 @@ func (w *worker) prepareAddition(ctx context.Context, view *state.View, record *
 			return model.Rewritten{}, err
 		})
 	return rolledUp(task.StripeTag, result, outputs, err, job.Budget)
+}
+
+// mayShowMore reports whether an undo could bring back rows of a rollup in a span. A late point may have overwritten
+// one of their points unseen, and an addition would leave both to be counted.
+func mayShowMore(view *state.View, rollup string, span model.Span) bool {
+	for file := range view.ForPlanning().Files(model.Selection{Table: rollup, Span: span}) {
+		if view.Jobs().Table(rollup).KeepsRowsIn(&file) {
+			return true
+		}
+	}
+	return false
 }
 
 // additionOf divides a rollup's inputs by the events since its windows were counted. It finds no task unless all of those

@@ -33,11 +33,12 @@ func (r *Record) classify(change spans.Stretch) spans.Stretch {
 }
 
 // countedAfter returns the Counted of a stretch that stays dirty, though a job has made all or a part of what it read.
-func (r *Record) countedAfter(left spans.Stretch, read uint64, partly bool) uint64 {
-	if partly || r.addable.at == 0 || max(r.addable.at, left.Altered) > read {
+// A job of some stripes says nothing of the others, which a later job may have made already.
+func (r *Record) countedAfter(left spans.Stretch, landing Landing) uint64 {
+	if !landing.Striping.All() || r.addable.at == 0 || max(r.addable.at, left.Altered) > landing.Read {
 		return 0
 	}
-	return read
+	return landing.Read
 }
 
 // Counted returns the index after which the files came that the rows of a span lack. It is zero unless a job may add those

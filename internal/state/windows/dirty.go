@@ -69,7 +69,7 @@ func (r *Record) Made(landing Landing) []spans.Stretch {
 	made := r.dirty.Cut(landing.Span)
 	for _, left := range made {
 		rest, partly := left.Striping.Without(landing.Striping)
-		left.Counted = r.countedAfter(left, landing.Read, partly)
+		left.Counted = r.countedAfter(left, landing)
 		switch {
 		case left.Index <= landing.Read && !partly:
 			continue
