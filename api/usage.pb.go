@@ -279,6 +279,7 @@ type GetRequestsResponse struct {
 	// For how long the node has counted, which is since it started.
 	Over *durationpb.Duration `protobuf:"bytes,2,opt,name=over,proto3" json:"over,omitempty"`
 	// By kind: "put", "get", "list" and "delete". A request that deletes many objects counts once.
+	// One that got no answer is under "unanswered" instead.
 	Counts        map[string]uint64 `protobuf:"bytes,3,rep,name=counts,proto3" json:"counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

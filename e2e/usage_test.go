@@ -82,7 +82,7 @@ func TestTheUsageHasTheRequestsThatTheBucketGot(t *testing.T) {
 	t.Parallel()
 	var mu sync.Mutex
 	seen := map[string]uint64{}
-	config := local.Config{Writers: 3, Readers: 1, Compactors: 1}
+	config := local.Config{Writers: 3, Readers: 1, Compactors: 1, Flags: shortGrace}
 	rig := fault.Attach(&config, fault.Layers{Bucket: true, Observe: func(e fault.Exchange) {
 		kind := "put"
 		switch {
@@ -103,8 +103,11 @@ func TestTheUsageHasTheRequestsThatTheBucketGot(t *testing.T) {
 		c.write("wind", newYear)
 	}
 	c.keelson("query", "SELECT count(power) FROM wind")
+	files := c.files("wind")
+	c.keelson("drop", "wind", "--erase", "--yes")
+	c.awaitGone(files)
 
-	// The nodes go on, so the count lies between two of the store's. A second copy of a request may be given up before it arrives.
+	// The nodes go on, so the count lies between two of the store's. Only a request with no answer may or may not have arrived.
 	c.eventually("the counts agree", func(ctx context.Context) error {
 		mu.Lock()
 		before := maps.Clone(seen)
@@ -118,8 +121,10 @@ func TestTheUsageHasTheRequestsThatTheBucketGot(t *testing.T) {
 		}
 		mu.Lock()
 		defer mu.Unlock()
+		var missing uint64
 		for _, kind := range []string{"put", "get", "list", "delete"} {
-			if n := counted[kind]; err != nil || n == 0 || n < before[kind] || n > seen[kind]+seen[kind]/10 {
+			n := counted[kind]
+			if missing += before[kind] - min(n, before[kind]); err != nil || n == 0 || n > seen[kind] || missing > counted["unanswered"] {
 				return fmt.Errorf("the nodes count %v, and the store %v before and %v after (%w)", counted, before, seen, err)
 			}
 		}

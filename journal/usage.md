@@ -18,3 +18,4 @@ In a test with 20,000 objects and dead ones at both ends of two folders, that ta
 So 100,000 tables that all have garbage need minutes on a real store. The command then says what it lacks, and exits with 3.
 
 On real processes, each class matches a listing of the bucket to the byte. The nodes' counts of requests matched those of a proxy before the store: 158 uploads, 175 reads, 53 listings and 4 deletes.
+On a loaded machine the nodes counted more, since second copies were given up before they arrived. So a request with no answer now has a kind of its own, and no price.

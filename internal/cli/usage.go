@@ -23,7 +23,7 @@ const (
 	largestShown = 20
 )
 
-var requestKinds = []string{bucket.PutRequest, bucket.GetRequest, bucket.ListRequest, bucket.DeleteRequest}
+var requestKinds = []string{bucket.PutRequest, bucket.GetRequest, bucket.ListRequest, bucket.DeleteRequest, bucket.UnansweredRequest}
 
 type usageCommand struct {
 	All bool `help:"List every table, and not only the 20 largest."`

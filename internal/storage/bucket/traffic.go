@@ -63,7 +63,7 @@ func (t *traffic) count(operation, key string, began, now time.Time, err error) 
 	} else if err != nil {
 		status = "none"
 	}
-	t.requests.add(operation)
+	t.requests.add(operation, status != "none")
 	t.seconds.WithLabelValues(operation, status).Observe(now.Sub(began).Seconds())
 	// A role may be denied the other operations.
 	if !errors.Is(err, context.Canceled) && (operation == getObject || operation == putObject) {
