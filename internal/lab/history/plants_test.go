@@ -156,7 +156,7 @@ var plants = []plant{
 		{"engine/internal/executor/addition.go", "if err != nil || len(sharing) == 0 {", "if err != nil || len(sharing) >= 0 {"},
 	}},
 	{"a late file is added again by the next job", "which no set of points gives", []edit{
-		{windowsCode + "addition.go", "	return read\n", "	return left.Counted\n"},
+		{windowsCode + "addition.go", "	return landing.Read\n", "	return left.Counted\n"},
 		{"engine/internal/executor/addition.go", "if err != nil || len(sharing) == 0 {", "if err != nil || len(sharing) >= 0 {"},
 	}},
 	{"late points are added to rows that a delete has outdated", undeleted, []edit{
