@@ -11,6 +11,9 @@ import (
 // makes more heirs, and never has them take turns at getting ready.
 const heirAfter, heirFor = time.Second, 5 * time.Minute
 
+// heirWhileFew is how long a writer stays an heir that was one only because there were few voters.
+const heirWhileFew = 3 * heirAfter
+
 // heirship follows whether a writer is likely to lead next.
 type heirship struct {
 	// It was last ranked at looked, and last ranked low at low. It is an heir up to until.
@@ -24,7 +27,11 @@ func (p *Policy) Heir() bool { return p.now < p.heirship.until }
 func (p *Policy) judgeHeirship(o *Observation) {
 	h, voters := &p.heirship, len(o.Voters.New)
 	heirs := max(2, (voters-1)/2)
-	if p.office != nil || voters > 0 && voters <= heirs+1 {
+	if voters > 0 && voters <= heirs+1 { // Each cluster is so small while its voters join, which says nothing of later.
+		h.until = max(h.until, o.Now+heirWhileFew)
+		return
+	}
+	if p.office != nil {
 		h.until = o.Now + heirFor
 		return
 	}

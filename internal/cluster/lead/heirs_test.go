@@ -51,6 +51,18 @@ func TestAnHeirOutlivesAnyMinority(t *testing.T) {
 	}
 }
 
+func TestTheFirstVotersOfAClusterAreNoHeirsForHavingBeenFew(t *testing.T) {
+	s := newSuccession(5)
+	for i, self := range s.followers {
+		o := &Observation{Leader: 1, Self: self}
+		o.Voters.New = []uint64{1}
+		s.policies[i].judgeHeirship(o)
+	}
+	if got, want := s.heirsAfter(2*heirWhileFew), []uint64{2, 3}; !slices.Equal(got, want) {
+		t.Errorf("the heirs are %v, and not %v", got, want)
+	}
+}
+
 func TestHeirsFollowTheRanksAndIgnoreTheirNoise(t *testing.T) {
 	s := newSuccession(5)
 	s.heirsAfter(time.Minute)
