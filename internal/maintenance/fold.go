@@ -137,13 +137,17 @@ func (f *fold) step(ctx context.Context) (more bool, err error) {
 		f.current.Store(&began)
 		return false, nil
 	}
+	if !plan.AwaitsMerges(view, f.task) || f.trail.hasWaitedSince(view.Clock().Present().Add(-plan.MergePatience)) {
+		f.trail.losePatience()
+	}
+	ready := f.trail.takeReady()
 	rested, outdated := !awaits && !began.Before(f.rested), f.updatedFor != f.changed
 	switch {
 	case f.trail.astray && !rested:
 	case f.trail.astray, striped && rested && began.Sub(f.updated) >= updatePause && (outdated || sums.Stripes() < model.StripeCount):
 		err = f.call(func() error { return f.update(ctx, view) })
-	case len(f.trail.unread) > 0:
-		more, err = awaits, f.call(func() error { return f.trail.fold.Add(ctx, &f.reads, f.owned(f.trail.unread)...) })
+	case len(ready) > 0:
+		more, err = awaits, f.call(func() error { return f.trail.fold.Add(ctx, &f.reads, f.owned(ready)...) })
 	default:
 		more, err = f.draft(ctx, view)
 	}
@@ -156,7 +160,6 @@ func (f *fold) step(ctx context.Context) (more bool, err error) {
 	if f.trail.astray = f.trail.astray || striped && err != nil; !f.trail.astray {
 		f.current.Store(&began)
 	}
-	f.trail.unread = nil
 	return more, nil
 }
 
@@ -195,10 +198,10 @@ func (f *fold) update(ctx context.Context, view *state.View) (err error) {
 	sums, striped := f.trail.fold.(model.StripedFold)
 	if !striped {
 		f.start(view)
-		return f.trail.fold.Add(ctx, &f.reads, f.listing(view)...)
+		return f.trail.fold.Add(ctx, &f.reads, f.owned(f.trail.takeReady())...)
 	}
 	f.trail.astray = false
-	return sums.Update(ctx, &f.reads, f.listing(view))
+	return sums.Update(ctx, &f.reads, slices.DeleteFunc(f.listing(view), f.trail.isWithheld))
 }
 
 func (f *fold) catchUp(view *state.View) {
@@ -232,7 +235,8 @@ func eventsAfter(replica Replica, table string, index uint64, to *state.View) (e
 
 func (f *fold) start(view *state.View) {
 	f.closeSums()
-	f.trail, f.changed = newTrail(f.folder.BeginFold(f.task), model.Selection{Table: f.task.Table, Span: f.task.Span}, view), f.Runtime.Now()
+	of := model.Selection{Table: f.task.Table, Span: f.task.Span}
+	f.trail, f.changed = newTrail(f.folder.BeginFold(f.task), of, view, plan.AwaitsMerges(view, f.task)), f.Runtime.Now()
 	if sums, striped := f.trail.fold.(model.StripedFold); striped {
 		if f.striped.Store(&sums); f.ended.Load() { // A job that was already open may start a fold that has ended.
 			sums.Close()

@@ -119,6 +119,7 @@ func (f *fold) finish(ctx context.Context, view *state.View, task model.RollupTa
 		task.Inputs = f.listing(view)
 	}
 	err := f.trail.fold.Finish(ctx, &f.reads, task, sink)
+	f.trail.losePatience()
 	f.trail.unread, f.trail.astray = nil, striped && err != nil
 	_ = f.account(ctx) // The next step meets the same failure.
 	return err

@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
@@ -17,14 +18,45 @@ type trail struct {
 	of   model.Selection
 	// view is how far the log has been followed.
 	view *state.View
-	// unread holds the files that the fold has yet to be given.
-	unread []model.File
+	// unread holds the files that the fold has yet to be given. Of those, it is not to be given the withheld ones yet.
+	unread   []model.File
+	withheld map[model.ID]bool
+	// patient is set while new files are withheld, since a merge will soon have them in a form that is cheaper to sum.
+	patient bool
 	// astray is set once the sums need more than the unread files, as when one that they hold has gone other than into a copy.
 	astray bool
 }
 
-func newTrail(fold model.Fold, of model.Selection, view *state.View) *trail {
-	return &trail{fold: fold, of: of, view: view, unread: slices.Collect(view.Files(of))}
+func newTrail(fold model.Fold, of model.Selection, view *state.View, patient bool) *trail {
+	t := &trail{fold: fold, of: of, view: view, unread: slices.Collect(view.Files(of)), withheld: map[model.ID]bool{}, patient: patient}
+	t.withhold(t.unread)
+	return t
+}
+
+func (t *trail) withhold(files []model.File) {
+	for i := 0; i < len(files) && t.patient; i++ {
+		t.withheld[files[i].ID] = true
+	}
+}
+
+func (t *trail) isWithheld(file model.File) bool { return t.withheld[file.ID] }
+
+// losePatience ends the withholding until another merge lands.
+func (t *trail) losePatience() {
+	t.patient = false
+	clear(t.withheld)
+}
+
+// hasWaitedSince reports whether a file is withheld that was made before a time.
+func (t *trail) hasWaitedSince(then time.Time) bool {
+	return slices.ContainsFunc(t.unread, func(f model.File) bool { return t.isWithheld(f) && f.ID.Timestamp().Before(then) })
+}
+
+// takeReady returns the unread files that are not withheld, and counts them as read.
+func (t *trail) takeReady() []model.File {
+	ready := slices.DeleteFunc(slices.Clone(t.unread), t.isWithheld)
+	t.unread = slices.DeleteFunc(t.unread, func(f model.File) bool { return !t.isWithheld(f) })
+	return ready
 }
 
 // follow takes the table's events up to a view. It reports whether the window's rows may have changed.
@@ -41,18 +73,31 @@ func (t *trail) follow(events []model.Event, to *state.View) (changed bool) {
 		if !t.forget(removed) {
 			if !told || !isCopy(event, t.of.Table, to) {
 				t.astray, changed = true, true
+				t.losePatience()
 				continue
 			}
 			for i := range removed {
 				annotateAt(&removed[i], event.Index, before, after)
 			}
 			t.fold.Replace(removed, added)
+			t.release(removed)
+			t.patient = true
 			continue
+		}
+		if t.release(removed); len(removed) == 0 {
+			t.withhold(added)
 		}
 		t.unread, changed = append(t.unread, added...), changed || len(added) > 0
 	}
 	t.view = to
 	return changed
+}
+
+// release takes files that no merge is to be awaited for.
+func (t *trail) release(files []model.File) {
+	for i := range files {
+		delete(t.withheld, files[i].ID)
+	}
 }
 
 func (t *trail) within(files []model.File) []model.File {

@@ -20,6 +20,8 @@ const (
 	maxParts   = 32
 	// mostSettling is far less than the grace, so a file that is merged while it waits can still be read.
 	mostSettling = 30 * time.Second
+	// A fold waits for no merge from mergeSlack before its window is due, and no file waits for longer than MergePatience.
+	mergeSlack, MergePatience = 14 * time.Second, 20 * time.Second
 )
 
 func (r *rollupTurn) isTaken(window model.Span) bool {
@@ -111,6 +113,16 @@ func FallsDueWith(view *state.View, above, below model.RollupTask) bool {
 		return false
 	}
 	return !hasFiles(view, above.Into, above.Span) && !hasFiles(view, below.Into, below.Span)
+}
+
+// AwaitsMerges reports whether the fold of a window has the time to leave new files unread until they have been merged. A flush
+// has one point of each series, and a merged file many, which are summed together for a fraction of the time.
+func AwaitsMerges(view *state.View, task model.RollupTask) bool {
+	source, own := view.Jobs().Table(task.Table), view.Jobs().Table(task.Into).Rollup
+	if source.Rollup != nil || source.StripeTag == "" || !own.Active() { // Without a tag it has had no large merge.
+		return false
+	}
+	return spans.Plus(view.Clock().Wall, int64(mergeSlack)) < spans.Plus(task.Span.Max, own.Delay)
 }
 
 // Settling reports whether the fold of a window should leave its files unread for now, because its source is a rollup
