@@ -43,6 +43,7 @@ Where they do not, as in a merged file, a post costs the tags and times of the r
 - A rollup of a rollup judged first and last values by the start of their row's window. It now pairs each with its offset.
 - The rests between revisions and `Settling` were to go. They stay: overwrites still revise, and the rests keep a steady stream of late posts from leaving a file for each.
 - A field that has had both strings and numbers turns additions off for its table. Recording the time of a first or last string would lift that.
+- An addition sorts its points on one core. So if a whole farm's posts are late, as under overload, and the window still has its fold, it is revised from that. The threshold of half the rows is an estimate.
 - An overwrite costs one more job than before, which finds it and lands nothing.
 - A point that is sent again after it has once been overwritten counts as an overwrite, since the proof does not rank the copies.
 

@@ -37,7 +37,7 @@ func (w *worker) prepareAddition(ctx context.Context, view *state.View, record *
 	}
 	events, err := eventsAfter(w.Replica, record.Table, job.AddsTo, view)
 	task, found := additionOf(rollup, events, view)
-	if err != nil || !found || slices.ContainsFunc(slices.Concat(task.Inputs, task.Merged), func(f model.File) bool { return !w.owns(f) }) {
+	if err != nil || !found || job.MostLate > 0 && rowsOf(task.Inputs) > job.MostLate || slices.ContainsFunc(slices.Concat(task.Inputs, task.Merged), func(f model.File) bool { return !w.owns(f) }) {
 		return effects{failure: errNoAddition, splits: true}
 	}
 	if w.Executor.Abilities().Stripes {
@@ -109,6 +109,13 @@ func relist(files, listing []model.File) bool {
 		}
 	}
 	return true
+}
+
+func rowsOf(files []model.File) (rows uint64) {
+	for i := range files {
+		rows += files[i].Rows
+	}
+	return rows
 }
 
 func hidesRows(event model.Event, span model.Span) bool {

@@ -75,6 +75,20 @@ func TestALatePointIsAddedAndAnOverwriteRevises(t *testing.T) {
 	})
 }
 
+func TestAFoldRevisesItsWindowIfMuchOfItIsLate(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.rollUp("raw", "sums", time.Minute)
+		c.elect(adding, using(addingToy{foldingToy{size: 32 << 20}}))
+		c.write("raw", point(0, "a", 1), point(0, "b", 1), point(0, "c", 1), point(0, "d", 1))
+		sleepUntil(time.Minute)
+		c.awaitFiles(4)
+		c.write("raw", point(0, "e", 2))
+		c.awaitFiles(4, 2)
+		c.write("raw", point(1, "a", 1), point(1, "b", 1), point(1, "c", 1), point(1, "d", 1))
+		c.awaitFiles(10)
+	})
+}
+
 func TestALateFileThatHasBeenMergedIsStillAdded(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		c.landedWindow(adding).stop()

@@ -40,7 +40,7 @@ func (r *rollupTurn) additionTo(span model.Span) *Job {
 	if all < costlyInputs*windowsIn(span, r.rollup.Window) && !r.folds.folding.All {
 		return nil
 	}
-	job := &Job{Record: r.view.Jobs().NewRollupJob(r.rollup, span, model.Striping{}), AddsTo: own.counted}
+	job := &Job{Record: r.view.Jobs().NewRollupJob(r.rollup, span, model.Striping{}), AddsTo: own.counted, MostLate: r.mostLate(span)}
 	job.setBudget(r.rollup.Into, r.memory.MemoryFor(lateExpansion*newer+costlyInputs), int(min(1+newer/outputBytes, maxOutputs)))
 	job.Budget.Splittable = true
 	lane := r.rollupLane
@@ -50,4 +50,17 @@ func (r *rollupTurn) additionTo(span model.Span) *Job {
 		}
 	}
 	return job
+}
+
+// mostLate is zero unless a window still has its fold. That has summed the late points already, and has only to encode its
+// rows, which takes about as long as an addition of half as many.
+func (r *rollupTurn) mostLate(span model.Span) (rows uint64) {
+	isItsFold := func(f FoldedWindow) bool { return f.span == span && f.Fold != nil && f.Fold.Size() >= costlySums }
+	if !slices.ContainsFunc(r.folds.of(r.view, r.rollup, r.wall()), isItsFold) {
+		return 0
+	}
+	for file := range r.files(r.name, span) {
+		rows += file.Rows
+	}
+	return 1 + rows/2
 }

@@ -25,6 +25,8 @@ type Job struct {
 	Follows *Job
 	// AddsTo is set on a rollup that sums only the files which came after that index.
 	AddsTo uint64
+	// MostLate, if set, is the number of rows in those beyond which it is cheaper to make the window again.
+	MostLate uint64
 	// Live is set on the jobs of a window that has just closed, and that has no fold.
 	Live bool
 
