@@ -71,7 +71,9 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [Seven million series on time](seven-million-series.md): Why did the design scale collapse at first?
 - [Counting by blocks of series](blocks.md): How does one look-up serve a whole device?
 - [Encoding ahead, and the second tier](encoding-ahead.md): What is left of a window's gap once nothing is computed in it?
-- [A late point should cost its own size](late-points.md): How is a window added to, and not made again?
+- [A shorter takeover, and a chain's jobs side by side](shorter-takeover.md): Which waits of the maintenance gap can overlap without weakening the fence?
+- [Folding merged files](folding-merged-files.md): What do the writers spend on a point, and how many of them sum it?
+- [A late point costs its own size](late-points.md): How is a window added to, and not made again?
 - [Rollups while ingest is overloaded](rollups-under-overload.md): Why did windows fall behind?
 - [Policies in a file, and patterns](patterns.md): Where does a pattern live, and which tables get nothing from it?
 - [What the commands ask, and what they claim](guard-rails.md): When does a command ask before it destroys data?

@@ -40,12 +40,6 @@ In simulated time, with 100 ms of encoding, drafts take a calm window from 146 m
 | Fewer bytes, by storing bounds and ends as decimals | It saves perhaps 60 ms, and changes the format. |
 | Opening the new job beside the old one | It saves 40 ms, and changes a rule of the log. |
 
-A table's first window has no stripe tag, and is still summed on one core. Its second tier took 2.3 to 2.6 s, and 3.5 to 4.4 before.
+A table's first window had no stripe tag, and was summed on one core. Its second tier took 2.3 to 2.6 s, and 3.5 to 4.4 before. A large fold now chooses a tag for itself. That was not timed.
 
-## Not built: one job for a chain
-
-The second tier now follows the first by 0.27 to 0.38 s, which is its own intent, gate, upload and landing. At two million series one job would save about 0.2 s of that.
-At seven million it would save nothing, since adding and encoding the hour take 3.8 s of processor time, which outlasts all of those.
-What would help there is to add the minute's sums to the hour's without decoding, which saves about 1 s of that time, or to have the heirs encode a share of the stripes.
-
-It needs no new rule of the log either. The hour's job can open early and upload beside the minute's, and then land one commit later, if the listing is by then what it has summed.
+[A later entry](shorter-takeover.md) shortens the takeover, and opens the hour's job beside the minute's.

@@ -46,6 +46,6 @@ The weight that was kept is 8, between the two. It was not run beside them.
 
 ## What is left
 
-- A post that comes over 30 s late, or after the hour's job has begun, still makes the hour count that post's stripes again from all of its minutes. One gateway has series in about 51 of the 64.
+- A late post is now [added](late-points.md), unless it overwrites a point. One that does, and comes over 30 s late, or after the hour's job has begun, still makes the hour count that post's stripes again from all of its minutes. One gateway has series in about 51 of the 64.
   To avoid that, the hour would have to keep each minute's sums apart, since a value cannot be taken out of a minimum. That is 155 MB for each minute of two million series.
-- A window whose first posts come after it is due gets no fold, and each revision reads it whole.
+- A window whose first posts come after it is due gets no fold, and each revision for an overwrite reads it whole.
