@@ -40,6 +40,8 @@ Where they do not, as in a merged file, a post costs the tags and times of the r
 ## What went wrong, and what is left
 
 - The first version took the late files as the log's events give them. Those are meant for clients, and hide rows that a retention has only veiled, so the tier above lost a point. Two of the first hundred histories with an undo window showed it.
+- **Two wrong answers landed, and further seeds of the model found them within the hour.** A job of some stripes moved the index of the whole window, though a later job had made the others already, so their points were added twice.
+  And a late point that overwrote a hidden one was added, so an undo of the delete showed both. Only a job of all stripes now sets the index, and nothing is added beside rows that an undo may bring back.
 - A rollup of a rollup judged first and last values by the start of their row's window. It now pairs each with its offset.
 - The rests between revisions and `Settling` were to go. They stay: overwrites still revise, and the rests keep a steady stream of late posts from leaving a file for each.
 - A field that has had both strings and numbers turns additions off for its table. Recording the time of a first or last string would lift that.

@@ -20,8 +20,10 @@ const (
 	maxParts   = 32
 	// mostSettling is far less than the grace, so a file that is merged while it waits can still be read.
 	mostSettling = 30 * time.Second
-	// A fold waits for no merge from mergeSlack before its window is due, and no file waits for longer than MergePatience.
-	mergeSlack, MergePatience = 14 * time.Second, 20 * time.Second
+	// A fold waits for no merge from mergeSlack before its window is due.
+	mergeSlack = 14 * time.Second
+	// MergePatience is the longest that it leaves a file unread for that.
+	MergePatience = 20 * time.Second
 )
 
 func (r *rollupTurn) isTaken(window model.Span) bool {
