@@ -47,7 +47,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [Keeping readers light under load](light-readers.md): What made paged readers grow, and what limits the rate of changes?
 - [Remembering ids](id-memory.md): How does a retry get its first answer?
 - [What a replica pays for a change](apply-speed.md): Where did the time to apply an entry go?
-- [What a request and an idle writer cost](requests-and-idling.md): Why is a request surveyed on the wire, and where does idle time go?
+- [What a request and an idle writer cost](requests-and-idling.md): What bounds the changes a second, and what does an idle cluster cost?
 - [The memory that requests and replies hold](replies.md): How are large requests and slow clients bounded?
 - [Time, and the settings that destroy data](time.md): Why does retention not follow the clocks?
 
@@ -133,8 +133,8 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [Summing on vectors](kernel.md): How are points summed without hashing each row?
 - [How fast points can be written and merged](write-speed.md): Why are merged files divided into stripes?
 - [Cheaper and quicker writes](ingest-cost.md): What does a point cost a writer?
-- [Short writes](short-writes.md): What does a write wait for, and what do the pause, early copies and `no_sync` gain?
 - [Deviations, energy, states and percentiles](details.md): What must a window keep, so that windows join exactly?
+- [Short writes](short-writes.md): What does a write wait for, and what do the pause, early copies, a second offer to the archive and `no_sync` gain?
 - [When a rollup may stand in](stand-ins.md): Why does an answer not depend on the table that it is read from?
 - [Serving InfluxQL](influxql.md): Why InfluxQL, and why InfluxDB's own evaluator?
 - [A field of several types](mixed-types.md): Which type does a column get, and why did that depend on how it was read?

@@ -60,12 +60,46 @@ On a store that takes 40 ms, and 300 at p99, in simulated time:
 
 The test store's delays are independent, and Amazon's may not be. So copies are paid for by those that win, and all but cease if none does. A copy has the key of its original, so it leaves no object behind.
 
-[To copy segments too](segment-copies.patch) takes one line. With it, 2 of the simulator's 300 seeds of standbys had a promotion take over its 15 s. Both were still making progress, and it was not shown whether the quicker chain or the new draw was the cause.
-For a gain of about 13 ms it was left out.
+To copy segments too was tried, with an eager store. With it, 2 of the simulator's 300 seeds of standbys had a promotion take over its 15 s. Both were still making progress, and it was not shown whether the quicker chain or the new draw was the cause.
+For a gain of about 13 ms it was left out, and the second offer below has replaced it.
 
 ## Segments that overlap
 
-They were not built. They would save the wait for the segment that is under way, which is reckoned at 30 to 60 ms. But a segment names the checksum of the one before it. If its writer dies with the second stored and the first lost,
-another writer fills the first key with other bytes, and every released reader takes the second for a fork. A restore would also put its fence into the gap, before a segment that exists. So it needs a new format, and a new rule in every reader of the chain.
+A write waits for the segment that is under way and then for its own. The first of those is more likely than not one of the slow writes, since those fill most of the time.
+A small model drew 50 commits a second on a store that takes 40 ms, and 300 at p99. Only the chosen design was then built.
 
-Reserving a write's index ahead of time is not safe either. The index must be above every change that was answered before the write arrived.
+| The wait for the archive, in the model | Median; p99, ms | Writes a second | What is wrong with it |
+|---|---|---|---|
+| One segment at a time | 89; 517 | 16 | |
+| The same bytes again after 45 ms | 69; 205 | 29 | The copy brings no later entry. |
+| Up to four keys at once, confirmed in order | 84; 546 | 24 | It gains nothing, since all wait for the slowest. |
+| That with copies | 60; 182 | 57 | It needs a new format too. |
+| Up to four keys, each with all since the last that is known, confirmed in any order | 43; 118 | 36 | Holes become normal, so a lost segment looks like one. A fence must take four keys, and every reader of the chain needs a new rule. |
+| **A second, longer offer for the same key** | **51; 188** | 39 | Chosen |
+| A third offer too | 46; 151 | 51 | 5 ms for a third more writes |
+
+The wrong guess had been that overlap means several keys. The bucket takes one offer for a key and refuses the other, so the chain, its format and its readers are unchanged, and there can be no hole. A lone writer makes no second offer.
+
+Three runs on an idle machine, with `keelson bench windows --realistic --writers 5 --feed A --files 0 --rate 20 --window 15s --windows 1` on 16 cores, gave:
+
+| Build | Median, ms | p99, ms | Writes to the bucket a second |
+|---|---|---|---|
+| Before | 235, 243, 247 | 534, 627, 643 | 95 to 97 |
+| With the second offer, as built | 199, 206, 208 | 403, 439, 443 | 124 to 127 |
+| And a pause of 40 ms in place of 100 | 163, 166, 170 | 390, 396, 397 | 210 to 212 |
+
+The last two ran side by side. So the offer takes 37 ms off the median and 190 off the p99, for 30 more writes a second, or about $390 a month at this load.
+
+**Both targets are still missed.** The phases below are reckoned from these runs and the model, and were not timed one by one:
+
+| Phase | Typical ms | What bounds it |
+|---|---|---|
+| The pause | 50 | The bill. The shorter pause meets the p99, but costs 85 more writes and 450 more reads a second, and was left out. |
+| Reserve; commit | 18 each | A round trip, a sync, and the rest of the sync that is under way |
+| Parse and encode | 10 | |
+| The upload | 45 | The bucket |
+| The archive | 55 | The bucket |
+
+Even with no pause, that is 146 ms. A median of 150 therefore needs one of the two writes to the bucket to go, which is what `no_sync` does.
+
+Reserving a write's index ahead of time is not safe. The index must be above every change that was answered before the write arrived.
