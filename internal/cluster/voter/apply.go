@@ -18,6 +18,9 @@ type committed struct {
 	entries   []state.Entry
 	bytes     uint64
 	responses []*raftpb.Message
+	// outcomes is nil until the World has applied it. view stays so if it halts the node.
+	outcomes []state.Outcome
+	view     *state.View
 }
 
 func committedIn(m *raftpb.Message) committed {
@@ -25,14 +28,14 @@ func committedIn(m *raftpb.Message) committed {
 	for i, e := range m.GetEntries() {
 		entries[i] = StateEntry(e)
 	}
-	return committed{entries, payload(m.GetEntries()), m.GetResponses()}
+	return committed{entries: entries, bytes: payload(m.GetEntries()), responses: m.GetResponses()}
 }
 
 func reconfigures(e state.Entry) bool { return e.Reconfigures }
 
 // applyNext applies the committed entries that Raft has handed over, or passes them to the World.
 func (c *Core) applyNext() {
-	for c.Busy() {
+	for c.stopped == nil && c.Busy() {
 		batch := c.unapplied[0]
 		c.unapplied[0], c.unapplied = committed{}, c.unapplied[1:]
 		if c.goesAside(batch) {
@@ -41,10 +44,9 @@ func (c *Core) applyNext() {
 			continue
 		}
 		c.apply(batch.entries)
-		if c.stopped != nil {
-			return
+		if c.stopped == nil {
+			c.deliver(batch.responses)
 		}
-		c.deliver(batch.responses)
 	}
 }
 
@@ -60,19 +62,27 @@ func (c *Core) goesAside(batch committed) bool {
 	return worthIt && c.catchUp.waiting == nil && !slices.ContainsFunc(batch.entries, reconfigures)
 }
 
-// Applied answers the oldest call of World.Apply, with the state that it has led to.
+// Applied answers the oldest call of World.Apply, with the state that it has led to. Only Flush acts on that, so no entry is
+// applied and trimmed in one step.
 func (c *Core) Applied(outcomes []state.Outcome, view *state.View) {
-	batch := c.applying[0]
-	c.applying[0], c.applying = committed{}, c.applying[1:]
-	if c.stopped == nil && view != nil {
-		c.Replica.Show(view)
+	i := slices.IndexFunc(c.applying, func(batch committed) bool { return batch.outcomes == nil })
+	c.applying[i].outcomes, c.applying[i].view = outcomes, view
+}
+
+// showApplied takes the batches that the World has answered.
+func (c *Core) showApplied() {
+	for len(c.applying) > 0 && c.applying[0].outcomes != nil && c.stopped == nil {
+		batch := c.applying[0]
+		c.applying[0], c.applying = committed{}, c.applying[1:]
+		if batch.view != nil {
+			c.Replica.Show(batch.view)
+		}
+		c.noteApplied(batch.entries, batch.outcomes)
+		if c.stopped == nil {
+			c.deliver(batch.responses)
+		}
 	}
-	c.noteApplied(batch.entries, outcomes)
-	if c.stopped != nil {
-		return
-	}
-	c.deliver(batch.responses)
-	if fetched := c.catchUp.waiting; fetched != nil && len(c.applying) == 0 {
+	if fetched := c.catchUp.waiting; fetched != nil && len(c.applying) == 0 && c.stopped == nil {
 		c.Fetched(fetched, nil)
 	}
 }
