@@ -29,7 +29,8 @@ Each build ran three times with all of its processes on 8 cores of an idle machi
 | Long batches beside the loop alone, as built | 78, 90, 92 |
 | Both | 86, 96, 101 |
 
-With `GOGC=400`, both gave 86 to 110. So each gains about a tenth beside the other, and **150,000, or twice etcd, is far off**. Three writers, a reader, the bucket and the load share those cores, which is the likely bound.
+With `GOGC=400`, both gave 86 to 110. So each gains about a tenth beside the other, and **150,000, or twice etcd, is far off**. Three writers, a reader, the bucket and the load share those cores.
+With all 32 cores, on a host that grew quieter, the build gave 87, 91 and 115, in turn with 56, 76 and 97 before. At 5 µs a change the applier alone would allow about 200.
 
 Only a batch of 16 KiB or more goes aside. An earlier trial that sent every batch there added a millisecond to a save. A long entry now also delays no heartbeat.
 

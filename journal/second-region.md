@@ -22,9 +22,27 @@ ten random instants. With each segment after the objects that it makes live, all
 - A mirror that is paused between reading an object and writing it can store that after the sweep which made a delete `erased`. The next pass takes it. To wait out the 15 minutes of a signature would delay every erasure for this.
 - A plain commit of the last 0.4 s is lost in a planned move, as it is in a restore with no survivor. Writes of points and orders wait for the archive, and so are not.
 - A lost point that was dated before the standby's last entry puts no window in doubt. Nothing in the standby shows it.
-- The lag is 1.9 s, and the aim was 0.7. A round reads segments, copies their objects and then writes a segment, and the next begins only then. So a write waits for the rest of one round and all of the next, and each lasts as long as its slowest request.
-  To copy the next round's objects meanwhile, and to send a slow request again, has not been tried. [The figures](../docs/performance.md#a-standby) are of 69e6df68.
+- A write with `no_sync` is told whether to wait before it is proposed. One that is in flight during `standby add` may so skip the archive. A promotion loses it only if the archive then stalls until the fence. That is reasoned, and was not tried.
 - An object is copied whole, through memory, since the store's client has no upload in parts.
+
+## The lag, the pause and the first copy
+
+The lag was 1.7 to 2.1 s, and 3.8 to 5.2 at p99, where the aims are 0.7 and 2. A round read segments, copied their objects and wrote a segment, and the next began only then. So a write waited for the rest of one round and all of the next, and each lasted as long as its slowest request.
+
+| Design | Result |
+|---|---|
+| Copy ahead, while the loop takes all that has been read | Reasoned, and not built. Each round still waits for its newest object, which gives about 1.3 s. |
+| Keep a state for each read, and end a segment at the last whose objects are there | Not built. Every rule of the loop would have had to deal with several states. |
+| **A scout, which hands a read to the loop only once its objects are copied** | Chosen. The loop's rules are as they were. It gave 0.95 to 1.05 s, and 2.4 to 4.4 at p99, on a host that withheld up to a fifth of the cores. |
+
+**That still misses both aims.** By reckoning, a read of the far archive takes 0.25 s, the slowest copy before a write 0.5, and the standby's segment 0.15. The p99 is probably the output of a merge, since the standby takes changes only in order.
+A second request for each slow copy would shorten the middle term, and cost up to half as many requests again. To copy a merge's output before it lands needs a look at each reserved key. Neither was tried.
+
+A trace of a promotion's calls showed 7.3 s from the fence to the new claim. The check of the store took 1.6 s of that, and now comes before the fence. Catching up took 2.2 s, partly since the mirror's own segments were read four at a time, and they are now read ever wider.
+The pause was then 8.9 and 9.1 s, and 18.5 s in the run that lost the most cores, against 9.6 to 10.3 on a quiet host before. So the gain is not shown cleanly. The restore's four readings of the bucket's records take 1.7 s more, and the new writers about 3 s to form.
+
+The first copy used 25% of 10 Gbit/s with objects of 100 kB, and 47% with 40 MB, since it had room for 512 objects or 512 MiB. The room is now counted in quarters of a MiB, and a large object's last piece is no longer read first.
+With 704 MiB that gave 93 and 75%. With 768 MiB, and the collector set as a mirror has it, it gave 77 and 79%. Each is one run on four crowded cores. More room would pass the 2 GiB, and only uploads in parts would need less.
 
 ## The simulator
 
