@@ -10,7 +10,16 @@ import (
 
 // InDoubt returns, for each raw table that is rolled up, the ranges in which an applied restore may have given up
 // points. Its rollups are not called whole there until an operator vouches for them.
-func (r *Restore) InDoubt() (ranges []past.Range) {
+func (r *Restore) InDoubt() []past.Range {
+	ranges := r.givenUp()
+	for i, rows := range ranges {
+		span := r.past.source.Jobs().ToVouchFor(rows.Table, past.SpanOf(rows.From, rows.To), r.Start.Time.UnixNano())
+		ranges[i] = past.RangeOf(rows.Table, span)
+	}
+	return slices.Compact(ranges)
+}
+
+func (r *Restore) givenUp() (ranges []past.Range) {
 	work, clock := r.past.source.Jobs(), r.past.source.Clock()
 	if r.Lossless {
 		return slices.DeleteFunc(slices.Clone(r.Doubted), func(rows past.Range) bool { return len(work.Table(rows.Table).Targets) == 0 })

@@ -107,6 +107,41 @@ func (s *State) vouch(r *Tier, span model.Span, env jobs.Env) {
 	}
 }
 
+// ToVouchFor returns the span whose vouch ends a doubt that is about to be put on a raw table. A vouch passes over a frozen window
+// that it cuts, so each end takes in those that are frozen or past the retention. It does not if that would end another doubt too.
+func (v *View) ToVouchFor(table string, doubted model.Span, now int64) model.Span {
+	span := doubted
+	for _, end := range []int64{doubted.Min, doubted.Max} {
+		if around := v.frozenAround(table, end, now); !v.isDoubted(table, around) {
+			span = spans.Hull(span, around)
+		}
+	}
+	return span
+}
+
+// frozenAround returns an instant, with the windows there that are frozen or may be as soon as retention has caught up.
+func (v *View) frozenAround(table string, instant, now int64) model.Span {
+	around := model.Span{Min: instant, Max: instant}
+	retention := v.Table(table).Retention
+	for r := range v.above(table) {
+		window := spans.Window(instant, r.Window)
+		if r.windows.Frozen().Overlaps(window) || retention != nil && window.Max < spans.Plus(now, -retention.GetKeep()) {
+			around = spans.Hull(around, window)
+		}
+	}
+	return around
+}
+
+// isDoubted reports whether a rollup above a table may lack points in a span, or count deleted ones.
+func (v *View) isDoubted(table string, span model.Span) bool {
+	for r := range v.above(table) {
+		if len(slices.Collect(v.shortWithin(r, span))) > 0 || r.windows.Surplus().Overlaps(span) {
+			return true
+		}
+	}
+	return false
+}
+
 // Doubt is for the first state of an epoch. It records that the raw table below a table may lack points in a span.
 func (s *State) Doubt(table string, span model.Span) {
 	if root := s.Root(table); s.checkRoom(root) == nil {
