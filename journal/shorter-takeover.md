@@ -26,6 +26,25 @@ A commit takes 15 ms, and encoding 100. The times are from when the successor st
 | With only the copies of slow parts | 422 | 538 |
 | **With all three** | **348** | **442** |
 
+## On real processes
+
+**The target of 450 ms is not shown.** One comparison was made, with two clusters of five writers on 32 cores, and a stopwatch in each step. Its host withheld cores throughout: the build from before got no window whole within 30 s, so its run says nothing,
+and the new one waited for the host a quarter of the time. These are the new build's, at 1.96 million series with windows of 10 and 20 s.
+
+| ms after the window is due, median | Nine crashes | Four freezes and four handovers |
+|---|---|---|
+| A follower misses the leader | 4 | 218 |
+| The successor leads | 62 | 260 |
+| Its seals are answered; its job is open | 148; 184 | 322; 362 |
+| It has passed the gate | 269 | 482 |
+| All parts are encoded | 393 | 678 |
+| All are uploaded | 742 | 935 |
+| The window is whole | 826 (428 to 1,763) | 1,030 for a freeze; 773 for a handover |
+| The second tier is whole, in four of the crashes | 913 (870 to 1,376) | |
+
+The steps up to the gate only wait, and are near the simulated ones. Encoding and uploading compute, and took twice as long as the store's delays explain. Whether the host accounts for all of that is not known.
+The second tier followed the first by 145 to 550 ms. With 84,000 series on four cores, two crashes took 372 and 448 ms, and a second tier 613.
+
 ## What was tried and gained nothing
 
 Each of these was built on top of all three, and run 300 times.
