@@ -36,7 +36,7 @@ var undoPlants = []struct {
 		edit{"state/tables/revoke.go", "for _, span := range sole {", "for _, span := range sole[:0] {"}},
 	{"a shared list of deletes hides the rows that came after one", `seed \d+: `, []string{"-run", "^TestOrdersThatTakeAWhileToBeFinal$", ".", "-seeds", "2000", "-failures", "1", "-shrink=false"},
 		edit{"../engine/internal/reading/shared.go", "from: x.deletes[part.from].Index}", "from: 0}"}},
-	{"a longer retention lifts no veil", `does not show .* again`, []string{"-run", "^TestOrdersThatTakeAWhileToBeFinal$", ".", "-seeds", "2000", "-failures", "1", "-shrink=false"},
+	{"a longer retention lifts no veil", `does not show .* again|raw lacks .*, which was saved`, []string{"-run", "^TestOrdersThatTakeAWhileToBeFinal$", ".", "-seeds", "2000", "-failures", "1", "-shrink=false"},
 		edit{"state/tables/veil.go", "if len(t.veiled.Cut(kept)) > 0 {", "if false && len(t.veiled.Cut(kept)) > 0 {"}},
 	{"fast clocks shorten the window", `it was final after`, byTheSimulator,
 		edit{"state/tables/revocable.go", "record.Due <= int64(age) &&", "record.At+record.Window <= env.Clock.Wall &&"}},
