@@ -1026,8 +1026,11 @@ type GetStatusResponse struct {
 	Lost []*LostMember `protobuf:"bytes,25,rep,name=lost,proto3" json:"lost,omitempty"`
 	// The time of the state in the newest checkpoint; absent if there is none.
 	CheckpointTime *timestamppb.Timestamp `protobuf:"bytes,26,opt,name=checkpoint_time,json=checkpointTime,proto3" json:"checkpoint_time,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The writers were idle until a moment ago, so what they say of their rights to the bucket may be two minutes old. This
+	// request has made them try again, which takes a few seconds. Only a writer sets it.
+	Rested        bool `protobuf:"varint,280,opt,name=rested,proto3" json:"rested,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -1282,6 +1285,13 @@ func (x *GetStatusResponse) GetCheckpointTime() *timestamppb.Timestamp {
 		return x.CheckpointTime
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetRested() bool {
+	if x != nil {
+		return x.Rested
+	}
+	return false
 }
 
 type LostMember struct {
@@ -1887,7 +1897,8 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\x03Gap\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
 	"\x05until\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\x12\n" +
-	"\x10GetStatusRequest\"\xfb\t\n" +
+	"\x10GetStatusRequest\"\x94\n" +
+	"\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -1921,7 +1932,8 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\x10bucket_throttles\x18- \x01(\tR\x0fbucketThrottles\x12!\n" +
 	"\fbucket_limit\x18. \x01(\tR\vbucketLimit\x12*\n" +
 	"\x04lost\x18\x19 \x03(\v2\x16.keelson.v1.LostMemberR\x04lost\x12C\n" +
-	"\x0fcheckpoint_time\x18\x1a \x01(\v2\x1a.google.protobuf.TimestampR\x0echeckpointTimeB\x14\n" +
+	"\x0fcheckpoint_time\x18\x1a \x01(\v2\x1a.google.protobuf.TimestampR\x0echeckpointTime\x12\x17\n" +
+	"\x06rested\x18\x98\x02 \x01(\bR\x06restedB\x14\n" +
 	"\x12_failure_tolerance\"f\n" +
 	"\n" +
 	"LostMember\x12\x12\n" +

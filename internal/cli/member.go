@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/timers"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -121,14 +122,29 @@ type memberSafeToStop struct {
 	Wait time.Duration `placeholder:"DURATION" help:"Wait up to this long for it to become safe."`
 }
 
+// checkFresh fails while a writer's word that it may write the ledger can be old.
+func checkFresh(status *api.GetStatusResponse) error {
+	if status.Rested {
+		return exitError{errors.New("the writers have been idle, and have yet to try the bucket again"), exitAttention}
+	}
+	return nil
+}
+
 func (c *memberSafeToStop) Run(ctx context.Context, s *session) error {
-	status, verdict := s.awaitStatus(ctx, c.Wait, func(status *api.GetStatusResponse) error {
+	judge := func(status *api.GetStatusResponse) error {
 		m, err := member(status, c.Name)
 		if err != nil || m.SafeToStop {
 			return err
 		}
 		return exitError{fmt.Errorf("%s is not safe to stop: the others are not known to save without it (%s)", c.Name, describeVoters(status)), exitAttention}
-	})
+	}
+	status, verdict := s.awaitStatus(ctx, c.Wait, judge)
+	if status.GetRested() {
+		if _, err := s.awaitStatus(ctx, 4*timers.Waking, checkFresh); err != nil {
+			return err
+		}
+		status, verdict = s.awaitStatus(ctx, c.Wait, judge)
+	}
 	if status == nil {
 		return verdict
 	}

@@ -18,6 +18,8 @@ type rest struct {
 	mark restMark
 	// It has been calm, and at that mark, from since until seen.
 	since, seen time.Time
+	// rested is when it was last seen to rest.
+	rested time.Time
 }
 
 // restMark changes with all that clients do to a state.
@@ -37,6 +39,16 @@ func (r *rest) observe(now time.Time, view *state.View, calm bool) {
 		r.mark, r.since = mark, now
 	}
 	r.seen = now
+	if now.Sub(r.since) >= timers.RestAfter {
+		r.rested = now
+	}
+}
+
+// isRecent reports whether the trials that follow a rest may not have shown yet what is wrong.
+func (r *rest) isRecent(now time.Time) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return !r.rested.IsZero() && now.Sub(r.rested) < timers.Waking
 }
 
 func (r *rest) lasts(now time.Time) bool {
@@ -49,5 +61,8 @@ func (r *rest) lasts(now time.Time) bool {
 func (n *Node) Rests() bool { return n.rest.lasts(n.cfg.Runtime.Now()) }
 
 // Stir says that somebody has asked how the cluster is. That ends the rest of every writer, so that the answers which
-// follow are fresh.
-func (n *Node) Stir() { n.stirred.Store(true) }
+// follow are fresh. It reports whether this one may not be.
+func (n *Node) Stir() (rested bool) {
+	n.stirred.Store(true)
+	return n.writer.Load() != nil && n.rest.isRecent(n.cfg.Runtime.Now())
+}

@@ -37,6 +37,8 @@ const (
 	// A resting node reads the bucket every RestingRead. Each kind of write that only tries it, and the witness, come every RestingWrite.
 	RestingRead  = 2 * time.Second
 	RestingWrite = 2 * time.Minute
+	// Waking is the time in which the trials after a rest show a right that has been lost.
+	Waking = 4 * time.Second
 )
 
 // When a peer is gone.

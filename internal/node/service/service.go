@@ -48,7 +48,7 @@ type Config struct {
 	// Certify is that of the node's maintenance. Only the finish of an upgrade needs it.
 	Certify func(context.Context, *maintenance.Certification) (obstacles []string)
 	// Stir, if set, is told when somebody asks how the cluster is.
-	Stir func()
+	Stir func() (rested bool)
 	// Budget defaults to a modest one.
 	Budget *budget.Budget
 }
@@ -73,7 +73,7 @@ type Service struct {
 	announcing  tableTurns
 	budget      *budget.Budget
 	certifying  certifying
-	stir        func()
+	stir        func() (rested bool)
 
 	// cold is set until a new reader has filled its caches.
 	cold atomic.Bool
@@ -104,12 +104,8 @@ func (s *Service) Stop() { s.stop() }
 // Stopping reports whether Stop has been called.
 func (s *Service) Stopping() bool { return s.stopping.Err() != nil }
 
-// Stir says that somebody has asked how the cluster is.
-func (s *Service) Stir() {
-	if s.stir != nil {
-		s.stir()
-	}
-}
+// Stir says that somebody has asked how the cluster is. It reports whether the writers' trials of the bucket may be old.
+func (s *Service) Stir() (rested bool) { return s.stir != nil && s.stir() }
 
 // Status returns the node's view of the cluster, without waiting.
 func (s *Service) Status() roster.Status {

@@ -14,8 +14,10 @@ import (
 
 // GetStatus implements api.ClusterServiceHandler.
 func (s Cluster) GetStatus(context.Context, *connect.Request[api.GetStatusRequest]) (*connect.Response[api.GetStatusResponse], error) {
-	s.node.Stir()
-	return connect.NewResponse(s.monitor.Diagnose()), nil
+	rested := s.node.Stir()
+	status := s.monitor.Diagnose()
+	status.Rested = rested
+	return connect.NewResponse(status), nil
 }
 
 // TransferLeadership implements api.ClusterServiceHandler.
