@@ -112,7 +112,7 @@ func (r *Reader) SkipTo(line int) error {
 	for r.line < line {
 		piece, err := r.peek(MaxPieceBytes, MaxPieceBytes)
 		// Entries and lines are not one to one, so a piece that reaches too far is halved.
-		for err == nil && piece.Entries > 1 && r.lineAt(piece.end) > line {
+		for err == nil && piece.Entries > 1 && r.lineAt(piece.end-1) >= line { // The last line may lack its line feed.
 			piece, err = r.peek(MaxPieceBytes, piece.Entries/2)
 		}
 		if err != nil || piece.Line >= line {

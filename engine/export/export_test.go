@@ -134,3 +134,16 @@ func TestAnExportMayBeLongerThanTheBufferButALineMayNot(t *testing.T) {
 		t.Errorf("%d of %d entries, and %v", len(taken), entries, err)
 	}
 }
+
+func TestALastLineWithNoLineFeedIsNotSkipped(t *testing.T) {
+	r, err := NewReader(strings.NewReader("m f=1 1\nm f=1 2"), time.Nanosecond)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := r.SkipTo(2); err != nil {
+		t.Fatal(err)
+	}
+	if got, _, err := load(r, func() int { return 100 }); err != nil || !slices.Equal(got, []point{{time: 2}}) {
+		t.Errorf("got %v, %v", got, err)
+	}
+}
