@@ -171,7 +171,7 @@ func (t *table) shows(span Span) bool {
 // surelyShows is shows without the points that retention may have taken while nobody looked.
 func (t *table) surelyShows(span Span) bool {
 	for p, s := range t.points {
-		if s.shown && span.holds(p.Time) && (s.duty != free || s.cause != expired) {
+		if s.shown && s.duty != barred && span.holds(p.Time) && (s.duty != free || s.cause != expired) { // No look may have followed its delete.
 			return true
 		}
 	}
