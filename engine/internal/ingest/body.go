@@ -165,13 +165,3 @@ func nextCapacity(received, length int) int {
 	}
 	return capacity
 }
-
-// discardBuffers are larger than that of io.Discard. Past its capacity a writer discards as much as it saves, and each read is a system call.
-var discardBuffers = sync.Pool{New: func() any { return new([128 << 10]byte) }}
-
-// discard reads what is left of a body.
-func discard(rest io.Reader) {
-	buffer := discardBuffers.Get().(*[128 << 10]byte)
-	defer discardBuffers.Put(buffer)
-	_, _ = io.CopyBuffer(struct{ io.Writer }{io.Discard}, rest, buffer[:]) // The answer is the same.
-}

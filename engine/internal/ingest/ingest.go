@@ -27,13 +27,17 @@ type Service struct {
 	room     *room
 	queue    *flushQueue
 	deposits deposits
+	discards discards
 	begun    begunTables
 }
 
 // New returns a service that commits to the catalog what it has uploaded.
 func New(c host.Catalog, objects host.Uploader) *Service {
 	r := newRoom(c.Resources().Cores(model.IngestWork))
-	return &Service{catalog: c, memory: c.Resources().Memory(model.IngestMemory), room: r, queue: newFlushQueue(newFlusher(c, objects, r))}
+	return &Service{
+		catalog: c, memory: c.Resources().Memory(model.IngestMemory), room: r,
+		queue: newFlushQueue(newFlusher(c, objects, r)), discards: discards{cores: r.cores},
+	}
 }
 
 // Handlers returns the write endpoints by path.
@@ -56,8 +60,7 @@ func (in *Service) handler(d *dialect) http.HandlerFunc {
 			err = in.write(r, o)
 		}
 		if err != nil {
-			// A client that is still sending would see a reset connection in place of the answer. The deadline bounds this.
-			discard(r.Body)
+			in.discards.finish(r, err) // The deadline bounds this.
 			noteFailure(r.Context(), d.failureOf(err))
 			d.writeError(w, err)
 			return
