@@ -19,8 +19,8 @@ const (
 	// probesPerSecond is how many listings the readers get in all, however many readers and
 	// changes there are. Each change is equally likely to be probed.
 	probesPerSecond = 4000
-	// maxProbesInFlight bounds what a dead reader can tie up.
-	maxProbesInFlight = 512
+	// maxProbesInFlight bounds what a dead reader can tie up. Commits that wait for the archive are answered together, a second's worth at worst.
+	maxProbesInFlight = probesPerSecond
 )
 
 // load offers changes on a schedule that no answer can delay, and times them from that schedule.
