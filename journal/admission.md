@@ -73,6 +73,9 @@ On one writer of a very busy machine it seemed to help: windows were whole 3 to 
 
 So it cost a third of the points. A window is not whole before its last post, so that made the windows later too, and it was taken out again.
 
+A second attempt gave the leader's folds six times their weight at all times, and changed nothing for followers. In one run of the same load it saved 2,040 posts in 10 s at the median, beside 3,010 without it.
+Neither build made a second window whole in 90 s. By the profile's rates, summing and encoding that load in tiers of 10 and 20 s takes more than the leader's whole core, so this load cannot tell the designs apart. A lighter one was not run.
+
 | Option | Why not |
 |---|---|
 | Refuse points while a rollup is late | A parked job or one unreadable file would stop all ingest. A share of the cores costs nothing unless the fold can use it. |
@@ -99,6 +102,20 @@ So only a flush of over 4 s begins the bound, and none does while the writer hol
 | Excuse only the flush that a later one as large has overtaken | With uploads of 0.1 to 3 s, the others still shrank the room, and 25 of 90 writes were refused. Now one such flush gives all of them 4 s, and none is refused in 20 seeds. Sizes are those of the files, since bytes of text say little. |
 | Time a small request to the store | Not built. On a store with one queue it waits as long as the uploads do. |
 
+## Ten times what fits
+
+The benchmark had only ever offered twice what fits. At ten times, on an idle machine, a leader of one core **saved 2% of what fits**, and the lead moved. It was sent 2.5 GB of text a second.
+
+| Cause | Evidence | Change | By itself |
+|---|---|---|---|
+| The check before the body took nothing, so many bodies were kept for each free place | Reasoned | A write has its place from its headers on, for 1 s. | **Nothing:** 1.8% beside 2.1%. That was the first guess, and it was not the limit. |
+| Every refused body was read to its end, outside any budget | The profile had 21 to 29% there, and 5 to 6% in parsing. | That reading has a ration of 64 MiB a second for each core. Past it the connection is closed after the answer. | 24% saved in a run of 20 s, with 2% of the profile there |
+| The line for memory was one queue | At twice what fits in 512 MiB, a sender of a twentieth had 94 of its 175 posts refused. | Each sender has one write in that line. This needs the early place. | In simulated time it has 20 of 20 saved, in place of 11. |
+
+What is left on one core is the bodies that are read before any bound exists, and a new connection for each refusal. [The manual](../docs/performance.md#overload) has the figures.
+
+The memory's wait of 0.7 s stays. To let the room learn from it was weighed and not built: a flood's first half second would still need that limit, or its writes would wait until their clients had left.
+
 ## What is left
 
 - A flood that meets a writer with no bound is taken for its first 4 s. At ten times what a narrow store takes, those 200 writes time out.
@@ -107,3 +124,4 @@ So only a flush of over 4 s begins the bound, and none does while the writer hol
 - Ingest does not give way to a fold that lags.
 - A store on which every upload takes over 4 s, however small, keeps the room at its least: 64 KiB and one large write.
 - An outage looks like a narrow store. So the first burst after one of over 4 s is refused in part: 20 of 100 writes in one run, and none of the next burst.
+  In both, nothing is confirmed and the small requests fail too. To lift the bound once a write is quick would let the backlog into a narrow store again, where a lone write is quick too.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -18,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tidewell-grid/keelson/internal/budget"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 	"github.com/tidewell-grid/keelson/txn"
@@ -283,6 +285,30 @@ func TestTheRoomIsSoonBackAfterAnOutage(t *testing.T) {
 		if a.refused.Load() > 0 {
 			t.Errorf("in the second round: %v", &a)
 		}
+	})
+}
+
+func TestTheFirstBurstAfterAnOutageIsNotRefused(t *testing.T) {
+	const burst = 60
+	synctest.Test(t, func(t *testing.T) {
+		n, link := behindLink(t, 2*burst)
+		sendBurst := func() *agents {
+			a := new(agents)
+			for range burst {
+				a.Go(func() { a.try(t, n, batchOf("m")) })
+			}
+			a.Wait()
+			return a
+		}
+		rate := link.perSecond.Swap(1)
+		sendBurst()
+		link.perSecond.Store(rate)
+		time.Sleep(10 * time.Second)
+		var failure error
+		if a := sendBurst(); a.saved.Load() != burst {
+			failure = errors.New(a.String())
+		}
+		known.Bug(t, failure)
 	})
 }
 
