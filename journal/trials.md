@@ -38,6 +38,8 @@ Turns are far simpler, and find every fault of a leader in the end. But each han
 | An upload goes by its bytes that leave, and by the store's last rate | Only the first uploads on a slow store count as stalled. |
 | A leader is behind until its failed work has landed | A lost match needs no timer to outlive the retry. |
 
+Rows later grew by a sixth. The windows then took 12 s, which let a third unearned copy through, and 5.1 MB were sent for 3.4. Those copies were for a silent store that has returned, so one that answers other requests all along now gets one in 15 s, in place of 5.
+
 ## A follower that has trouble of its own
 
 A leader with no bucket gave way to a follower that had got through for long enough, and that time grew with the follower's own failures. No setting served both ends.

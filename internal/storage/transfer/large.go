@@ -13,7 +13,8 @@ const (
 	// An upload that needed no copy earns largeTrickle of one, and a copy that has helped earns repeatReward, up to largeReserve.
 	largeTrickle, largeReserve = 0.125, 8
 	// With nothing earned, there is a copy in each largeGap, so that uploads go on soon after a silent store has returned.
-	largeGap = 5 * time.Second
+	// A store that has answered other requests all along, with no lull, is more likely slow, and gets one in each slowGap.
+	largeGap, slowGap, lull = 5 * time.Second, 15 * time.Second, 2 * time.Second
 )
 
 // largeCopies is a node's account of them.
@@ -21,6 +22,23 @@ type largeCopies struct {
 	earned float64
 	// unearned is when the last was sent that had not been earned.
 	unearned time.Time
+	// answered is when any request last was, and lullEnded when that last followed a lull.
+	answered, lullEnded time.Time
+}
+
+// hear takes the answer to a request of any kind.
+func (l *largeCopies) hear(now time.Time) {
+	if now.Sub(l.answered) >= lull {
+		l.lullEnded = now
+	}
+	l.answered = now
+}
+
+func (l *largeCopies) gap(now time.Time) time.Duration {
+	if now.Sub(l.answered) >= lull || l.lullEnded.After(l.unearned) {
+		return largeGap
+	}
+	return slowGap
 }
 
 // pay reports whether a copy may be sent.
@@ -28,7 +46,7 @@ func (l *largeCopies) pay(now time.Time) bool {
 	switch {
 	case l.earned >= 1:
 		l.earned--
-	case now.Sub(l.unearned) >= largeGap:
+	case now.Sub(l.unearned) >= l.gap(now):
 		l.unearned = now
 	default:
 		return false

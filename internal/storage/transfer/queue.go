@@ -264,6 +264,7 @@ func (q *queue) learn(now time.Time, t *ticket, o outcome) {
 	}
 	if o.answered {
 		l.answered = now
+		q.largeCopies.hear(now)
 	}
 	if o.won {
 		l.earnEarlyCopies(t)
