@@ -118,3 +118,30 @@ Five writers shared one machine, with windows of 20 s. [The manual](../docs/perf
 The limits are those above, with the CPU scaled by the number of rows. They are estimates. So a window is 2 to 3 times its limit, and a write 5 times.
 The benchmark prints only these totals. It does not time the steps within a window or a write, so this table cannot say which of them has shrunk. It has no second tier, real network, large catalog or crowd of readers,
 and its multiples cannot be compared with those of the full size.
+
+## Seven million on one machine
+
+[The manual](../docs/performance.md#seven-million-on-one-machine) has the runs. This is a profile of all five writers, over 15 calm seconds of one of them. It has no steps of a window, only processor time.
+
+| Cores | |
+|---|---|
+| Each writer | 1.6 to 1.8, and 5.4 to 6.7 GiB |
+| The load, with its proxies | 3.1 |
+| The compactor; the bucket; each of two readers | 1.3; 0.8; 0.4 |
+| Idle | 17 |
+
+| Share of the writers' time | |
+|---|---|
+| Reading files, for folds and the checks of merges | 44%: adding 18, finding the series 10, decoding 9 |
+| Taking writes | 24%, of which parsing is 17 |
+| Flushes | 10% |
+| The loop of consensus; the collector | 3%; 2% |
+
+So a point costs the writers 1,150 to 1,650 ns, and half of the machine is idle. All five writers had alike processor time and memory, so all probably still folded: a writer stays an heir for five minutes.
+
+The first run on this machine was far worse: the second tier's first window took 17 s. Two causes were mixed in it.
+
+- The table had no stripe tag before its first merge, which waits for 500 files or a lull. A busy table is now merged at 4 MiB.
+- That did not cure a first run: it then took 14 s, with 11 cores in the kernel and 17% of the writers' time in `memmove`. The same command later on the same machine took 3.2 s, with 3 cores in the kernel. A fresh virtual machine's memory is slow when it is first touched. Later runs touched it beforehand.
+
+So the earlier merge was never measured by itself. A writer's 5 to 7 GiB, where its sums need 2, is what makes it so sensitive to that, and was not traced.
