@@ -1,7 +1,7 @@
 // Package known marks a test as expected to fail, since it shows a bug that is still open. The test runs like any
 // other, and hands over what it found wrong as an error. A failure of its set-up is an ordinary failure.
 //
-// The page docs/known-issues.md names each such test, which package lint checks.
+// The page docs/known-issues.md, or one that it links to, names each such test, which package lint checks.
 //
 // It also marks the tests that show why Keelson needs one of its assumptions. That page names none of those.
 package known

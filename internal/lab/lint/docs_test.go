@@ -51,8 +51,14 @@ func TestTheTableOfFormatsIsCurrent(t *testing.T) {
 	}
 }
 
+// listsOfIssues holds the pages of the open bugs and limits, of those that only old data meets, and of missed aims.
+var listsOfIssues = []string{"docs/known-issues.md", "docs/operating/upgrade.md", "docs/performance.md"}
+
 func TestTheKnownIssuesNameEachTestThatIsExpectedToFail(t *testing.T) {
-	issues := read(t, "docs/known-issues.md")
+	var issues string
+	for _, page := range listsOfIssues {
+		issues += read(t, page)
+	}
 	marked := regexp.MustCompile(`\sknown\.Bug\(`)
 	for _, file := range files(t, "*_test.go") {
 		for _, function := range strings.Split(read(t, file), "\nfunc ")[1:] {
@@ -70,7 +76,7 @@ func TestOnlyPagesForDevelopersNameTestsAndThoseExist(t *testing.T) {
 		tests.WriteString(read(t, file))
 	}
 	for _, guide := range files(t, "*.md") {
-		forDevelopers := guide == "docs/known-issues.md" || strings.HasPrefix(guide, "docs/internals/")
+		forDevelopers := slices.Contains(listsOfIssues, guide) || strings.HasPrefix(guide, "docs/internals/")
 		if guide != "README.md" && !strings.HasPrefix(guide, "docs/") {
 			continue
 		}

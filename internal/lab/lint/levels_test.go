@@ -105,7 +105,7 @@ func TestEachFormOfComparingLevelsIsSeen(t *testing.T) {
 
 // The rest of the manual describes the product as it is, for a reader who has never run an earlier release.
 func TestOnlyThePagesOnUpgradesNameALevelOrARelease(t *testing.T) {
-	mayName := []string{"docs/operating/upgrade.md", "docs/internals/levels.md", "docs/reference/formats.md", "docs/known-issues.md"}
+	mayName := []string{"docs/operating/upgrade.md", "docs/internals/levels.md", "docs/reference/formats.md"}
 	named := regexp.MustCompile(`(?i)\blevels? \d|\b(first|second|third|fourth|fifth|sixth|two|four) releases?\b|\b(fdb6678|9824077|e50b777|79c5c2f|13e2537|b27aac5)`)
 	for _, page := range files(t, "*.md") {
 		if found := named.FindAllString(read(t, page), -1); len(found) > 0 && strings.HasPrefix(page, "docs/") && !slices.Contains(mayName, page) {
