@@ -11,7 +11,7 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// One call of a Surveyor looks at the witnesses of so many tables, and reads files of a few of those.
+// One call of a Surveyor looks at the specimens of so many tables, and reads files of a few of those.
 const (
 	checksPerCall   = 1024
 	searchesPerCall = 16
@@ -24,14 +24,14 @@ func (s *Surveyor) pruneSome(ctx context.Context, state model.State, tables []st
 	for checks, searches := 0, 0; checks < min(len(tables), checksPerCall) && searches < searchesPerCall; checks++ {
 		s.nextPruned = (s.nextPruned + 1) % len(tables)
 		if s.nextPruned == 0 {
-			s.forgetWitnesses(state)
+			s.forgetSpecimens(state)
 		}
 		stored := tables[s.nextPruned]
 		table := rootOf(state, stored)
 		if !s.unpruned[table].IsZero() || !mayHaveLostNames(state, table) {
 			continue
 		}
-		if s.witnesses[table].prove(ctx, state, table) || !beginsWithOwnFile(ctx, state, stored) {
+		if s.specimens[table].prove(ctx, state, table) || !beginsWithOwnFile(ctx, state, stored) {
 			continue
 		}
 		searches++
@@ -43,11 +43,11 @@ func (s *Surveyor) pruneSome(ctx context.Context, state model.State, tables []st
 	return nil
 }
 
-// forgetWitnesses drops those of the tables that are gone.
-func (s *Surveyor) forgetWitnesses(state model.State) {
-	for table := range s.witnesses {
+// forgetSpecimens drops those of the tables that are gone.
+func (s *Surveyor) forgetSpecimens(state model.State) {
+	for table := range s.specimens {
 		if !mayHaveLostNames(state, table) {
-			delete(s.witnesses, table)
+			delete(s.specimens, table)
 		}
 	}
 }
@@ -77,11 +77,11 @@ func (s *Surveyor) prune(ctx context.Context, table string) error {
 	}
 	schema := snapshot.State().Lineage(table).Schema
 	all := schema.Columns + schema.Leaving
-	found, err := s.index.begin(snapshot).findWitnesses(ctx, table, schemaOf(all), s.witnesses[table])
+	found, err := s.index.begin(snapshot).findSpecimens(ctx, table, schemaOf(all), s.specimens[table])
 	if err != nil {
 		return err
 	}
-	s.witnesses[table] = found
+	s.specimens[table] = found
 	shown, left, dead := found.shown(), map[string]bool{}, false
 	for column := range all.All() {
 		if name, kind, own := points.ParseColumnName(column); own && !shown[name].vouchFor(Kinds(0).With(kind)) {

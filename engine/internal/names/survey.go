@@ -41,10 +41,10 @@ type Surveyor struct {
 	digested map[string]time.Time
 	// next is the place among all tables at which it goes on with digests.
 	next int
-	// witnesses holds those of each table that may have lost names, and nextPruned is the place at which it goes on with them.
-	witnesses  map[string]witnesses
+	// specimens holds those of each table that may have lost names, and nextPruned is the place at which it goes on with them.
+	specimens  map[string]specimens
 	nextPruned int
-	// unpruned holds when a search for witnesses last failed, within the last digestPeriod.
+	// unpruned holds when a search for specimens last failed, within the last digestPeriod.
 	unpruned map[string]time.Time
 }
 
@@ -52,7 +52,7 @@ type Surveyor struct {
 func NewSurveyor(cluster Cluster, planner *query.Service) *Surveyor {
 	return &Surveyor{
 		cluster: cluster, planner: planner, index: NewIndex(cluster.Resources()),
-		digested: map[string]time.Time{}, witnesses: map[string]witnesses{}, unpruned: map[string]time.Time{},
+		digested: map[string]time.Time{}, specimens: map[string]specimens{}, unpruned: map[string]time.Time{},
 	}
 }
 

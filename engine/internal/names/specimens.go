@@ -13,13 +13,13 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// witness is a file whose visible rows have some columns. While it is listed as it was, those need no other proof.
-type witness struct {
+// specimen is a file whose visible rows have some columns. While it is listed as it was, those need no other proof.
+type specimen struct {
 	file  model.File
 	shows model.Columns
 }
 
-func (w witness) stands(ctx context.Context, state model.State) bool {
+func (w specimen) stands(ctx context.Context, state model.State) bool {
 	files, err := state.Files(ctx, model.Selection{Table: w.file.Table, Span: model.Span{Min: w.file.Span.Min, Max: w.file.Span.Min}})
 	if err != nil {
 		return false
@@ -33,9 +33,9 @@ func (w witness) stands(ctx context.Context, state model.State) bool {
 	return false
 }
 
-type witnesses []witness
+type specimens []specimen
 
-func (all witnesses) shown() Schema {
+func (all specimens) shown() Schema {
 	shown := Schema{}
 	for _, w := range all {
 		shown.add(w.shows)
@@ -44,9 +44,9 @@ func (all witnesses) shown() Schema {
 }
 
 // prove reports whether a table's schema is just right.
-func (all witnesses) prove(ctx context.Context, state model.State, table string) bool {
+func (all specimens) prove(ctx context.Context, state model.State, table string) bool {
 	schema := state.Lineage(table).Schema
-	fallen := func(w witness) bool { return !w.stands(ctx, state) }
+	fallen := func(w specimen) bool { return !w.stands(ctx, state) }
 	return schema.Leaving == "" && len(schemaOf(schema.Columns).unvouched(all.shown())) == 0 && !slices.ContainsFunc(all, fallen)
 }
 
@@ -72,19 +72,19 @@ func (s Schema) unvouched(seen Schema) Schema {
 	return open
 }
 
-// search looks for witnesses of some names.
+// search looks for specimens of some names.
 type search struct {
 	*lookup
 	wanted, seen Schema
-	found        witnesses
+	found        specimens
 	// opened counts the files that it has looked at. Most searches end with the first, so it opens no more than that at once.
 	opened int
 }
 
-var errAllFound = errors.New("each name has a witness")
+var errAllFound = errors.New("each name has a specimen")
 
-// findWitnesses replaces the earlier ones that have fallen. It looks first from where those were, since that is where their rows went.
-func (l *lookup) findWitnesses(ctx context.Context, table string, claimed Schema, earlier witnesses) (witnesses, error) {
+// findSpecimens replaces the earlier ones that have fallen. It looks first from where those were, since that is where their rows went.
+func (l *lookup) findSpecimens(ctx context.Context, table string, claimed Schema, earlier specimens) (specimens, error) {
 	s, from := search{lookup: l}, int64(math.MinInt64)
 	for _, w := range earlier {
 		if w.stands(ctx, l.snapshot.State()) {
@@ -175,7 +175,7 @@ func (s *search) hear(ctx context.Context, file model.File) error {
 	if err != nil || len(news) == 0 {
 		return err
 	}
-	s.found = append(s.found, witness{file, joinColumns(news.columns())})
+	s.found = append(s.found, specimen{file, joinColumns(news.columns())})
 	s.seen.Include(news)
 	for name := range news {
 		if s.wanted[name]&^s.seen[name] == 0 {
@@ -185,7 +185,7 @@ func (s *search) hear(ctx context.Context, file model.File) error {
 	return nil
 }
 
-// news returns the kinds of wanted names that some rows have, and no witness yet.
+// news returns the kinds of wanted names that some rows have, and no specimen yet.
 func (s *search) news(rows Schema) Schema {
 	news := Schema{}
 	for name := range s.wanted {
