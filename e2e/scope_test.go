@@ -86,6 +86,10 @@ func TestASendersLinesOutsideItsScopeAreRefusedAndTheOthersSaved(t *testing.T) {
 		}
 	}
 	c.awaitCount("wind", "kw", 101)
+	c.keelson("policy", "rollup", "secret", "--into", "wind_1h", "--window", "1h")
+	if status, answer := c.callWith(token, http.MethodPost, c.leader().URL()+"/write?db=grid", "wind_1h,farm=north kw=1"); status != 400 || strings.Contains(answer, "secret") {
+		t.Errorf("the rollup of another's table: got %d %s", status, answer)
+	}
 	_, answer := c.callWith(token, http.MethodGet, c.leader().URL()+"/query?q="+url.QueryEscape("SHOW SERIES"), "")
 	if !strings.Contains(answer, `"values":[["wind,farm=north"]]`) {
 		t.Errorf("the token sees %s", answer)

@@ -116,9 +116,10 @@ type text interface {
 
 // saveLines reads the text again if the catalog refuses its points. A policy may have changed since
 // they passed the door, and that must cost only the lines which it turns away.
-func (in *Service) saveLines(client context.Context, lines text, o options) error {
+func (in *Service) saveLines(client context.Context, lines text, o options) (outcome error) {
 	parser, read := points.Parser{Precision: o.precision, Version1: o.version1}, time.Now()
 	doors := scopedDoors{catalog: in.catalog, scope: model.ScopeOf(client), begun: &in.begun}
+	defer func() { doors.end(outcome) }()
 	parser.Required = doors.scope.Tags
 	parser.Door = func(table string) func(int64) error { return doors.of(table, o) }
 	var refusal error
