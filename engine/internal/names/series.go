@@ -34,6 +34,11 @@ func (b *bitset) add(n int) {
 	(*b)[n/64] |= 1 << (n % 64)
 }
 
+func (b *bitset) remove(n int) {
+	b.grow(n/64 + 1)
+	(*b)[n/64] &^= 1 << (n % 64)
+}
+
 // addAll reports whether another set had a new member.
 func (b *bitset) addAll(other bitset) (grew bool) {
 	b.grow(len(other))
@@ -90,26 +95,59 @@ func (x *Index) series(ctx context.Context, snapshot *query.Snapshot, table stri
 		return found, err
 	}
 	s := x.beginSeries(snapshot, table)
+	if found.Doubts, err = s.includeLegs(ctx, table, legs, span, bounds); err != nil {
+		return found, err
+	}
+	for _, windows := range surplus {
+		doubts, err := s.includeSurplus(ctx, table, windows, span, bounds)
+		if err != nil {
+			return found, err
+		}
+		found.Doubts = append(found.Doubts, doubts...)
+	}
+	found.Sure = s.spell(s.visible.without(nil))
+	return found, snapshot.Grow(int64(len(found.Sure)) * entryBytes)
+}
+
+// includeLegs adds the series that some legs have within a span, and returns the doubts about the windows that the bounds cut.
+func (s *seriesLookup) includeLegs(ctx context.Context, table string, legs []query.Leg, span, bounds model.Span) (doubts []Doubt, _ error) {
 	inside, cut := planner.Split(bounds, legs)
 	if err := s.includeAll(ctx, table, inside); err != nil {
-		return found, err
+		return nil, err
 	}
 	for _, window := range cut {
 		doubtful, err := s.includeCut(ctx, table, window, span)
 		if err != nil {
-			return found, err
+			return nil, err
 		}
-		found.Doubts = append(found.Doubts, Doubt{doubtful, planner.RefuseCut(span, []query.Leg{window})})
+		doubts = append(doubts, Doubt{doubtful, planner.RefuseCut(span, []query.Leg{window})})
 	}
-	for _, windows := range surplus { // A series that only these have may be a deleted one.
-		doubtful, err := s.onlyIn(ctx, table, windows)
-		if err != nil {
-			return found, err
+	return doubts, nil
+}
+
+// includeSurplus is includeLegs for windows that may count deleted points. A series that only these have may be a deleted
+// one, unless the surplus is known to be of others.
+func (s *seriesLookup) includeSurplus(ctx context.Context, table string, windows query.Leg, span, bounds model.Span) ([]Doubt, error) {
+	candidates, err := s.onlyIn(ctx, table, windows)
+	if err != nil {
+		return nil, err
+	}
+	surplusOf := s.snapshot.State().Coverage(windows.Table, windows.Span).SurplusOf
+	var affected []int
+	for i, series := range s.spell(slices.Values(candidates)) {
+		if len(surplusOf) == 0 || slices.ContainsFunc(surplusOf, series.Carries) {
+			affected = append(affected, candidates[i])
 		}
-		found.Doubts = append(found.Doubts, Doubt{s.spell(slices.Values(doubtful)), planner.RefuseSurplus(table, windows)})
 	}
-	found.Sure = s.spell(s.visible.without(nil))
-	return found, snapshot.Grow(int64(len(found.Sure)) * entryBytes)
+	doubts := []Doubt{{s.spell(slices.Values(affected)), planner.RefuseSurplus(table, windows)}}
+	if len(affected) == len(candidates) {
+		return doubts, nil
+	}
+	cut, err := s.includeLegs(ctx, table, []query.Leg{windows}, span, bounds)
+	for _, n := range affected {
+		s.visible.remove(n)
+	}
+	return append(doubts, cut...), err
 }
 
 type seriesLookup struct {
