@@ -99,7 +99,7 @@ func (h *handler) answer(r *http.Request, req request, out *response) error {
 		out.beginStatement(id)
 		if failure != nil {
 			failure = errNotExecuted
-		} else if failure = s.execute(r.Context(), statement); failure != nil && statusOf(failure) != http.StatusBadRequest {
+		} else if failure = discreet(r.Context(), s.execute(r.Context(), statement)); failure != nil && statusOf(failure) != http.StatusBadRequest {
 			return failure
 		}
 		if err := out.endResult(failure); err != nil {

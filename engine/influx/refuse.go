@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/engine/internal/query"
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -46,6 +47,30 @@ func refuseStatement(statement influxql.Statement) error {
 	return model.Refuse(model.Invalid, "this statement is not supported: Keelson answers SELECT, and SHOW DATABASES, "+
 		"RETENTION POLICIES, MEASUREMENTS, FIELD KEYS, TAG KEYS, TAG VALUES and SERIES")
 }
+
+// discreet names no file to a caller who is confined to some series. It may hold only those of others, and the key of
+// an adopted one often says whose. An error with no reason may have any words of the store's.
+func discreet(ctx context.Context, err error) error {
+	if err == nil || len(model.ScopeOf(ctx).Tags) == 0 {
+		return err
+	}
+	switch model.ReasonOf(err) {
+	case "", query.ObjectGone, query.ForeignFile:
+		return withheld{err}
+	}
+	if unread, ok := errors.AsType[*reading.FileError](err); ok {
+		return unread.Err
+	}
+	return err
+}
+
+type withheld struct{ cause error }
+
+func (withheld) Error() string {
+	return "the node could not read all that the statement needs: it tells the cause only to a caller whose scope has no tags"
+}
+
+func (w withheld) Unwrap() error { return w.cause }
 
 // statusOf gives 400 to each error that the same request would get again.
 func statusOf(err error) int {

@@ -198,6 +198,73 @@ func TestARefusalTellsAScopeNoTimeOfAnothersPoint(t *testing.T) {
 	c.within(model.Scope{Tags: map[string]string{"farm": "north"}}).refuses("SELECT median(kw) FROM m", "from 1970-01-01T00:00:00Z to 1970-01-01T00:59:59.999999999Z")
 }
 
+// The key of an adopted file or of another program's often has the name of its farm.
+func TestAFileThatCannotBeReadIsNotNamedToAScope(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.write("sound,farm=north kw=1 1", "lost,farm=north kw=1 1", "mixed,farm=north kw=1 1")
+	for _, table := range []string{"lost", "mixed"} {
+		file := c.list(t.Context(), table, model.AllTime()).Files[0]
+		file.ID, file.Index = model.NewID(), 0
+		file.Key = "south/" + file.ID.String() + ".parquet"
+		if table == "mixed" {
+			file.Key, file.Meta = "south/"+file.ID.String()+".bin", nil
+		}
+		_, err := c.Commit(t.Context(), model.Change{ID: model.NewID(), Add: []model.File{file}})
+		check(t, err)
+	}
+	ask := func(s server, statement string) reply {
+		return s.send(http.MethodPost, "/query", "q="+url.QueryEscape(statement), "Keelson-Linearizable", "true")
+	}
+	north := c.within(model.Scope{Tags: map[string]string{"farm": "north"}})
+	for _, statement := range []string{"SELECT sum(kw) FROM lost", "SELECT kw FROM lost", "SHOW SERIES FROM lost", "SELECT sum(kw) FROM mixed"} {
+		all, scoped := ask(c.server, statement), ask(north, statement)
+		if !strings.Contains(all.body, "south/") || scoped.status != all.status || !strings.Contains(scoped.body, "error") || strings.Contains(scoped.body, "south") {
+			t.Errorf("%s: with no scope %d %s, and with one %d %s", statement, all.status, all.body, scoped.status, scoped.body)
+		}
+	}
+}
+
+func TestAScopesShowReadsOnlyTheTablesThatItNames(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.write("own,farm=north kw=1 1", "others,farm=south kw=1 1")
+	onGet := func(r *http.Request) {
+		if strings.Contains(r.URL.Path, "/others/") {
+			t.Errorf("the reader asks for %s", r.URL.Path)
+		}
+	}
+	c.onGet.Store(&onGet)
+	north := c.within(model.Scope{Tags: map[string]string{"farm": "north"}})
+	north.answers("SHOW SERIES FROM own", "[own,farm=north]")
+	north.answers("SHOW FIELD KEYS FROM /own/", "own [kw float]")
+	north.answers("SELECT sum(kw) FROM /own/", "own [0 1]")
+}
+
+func TestADeleteOfOneSeriesCastsNoDoubtOnTheNamesOfAnother(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.write("m,turbine=t1 kw=1 1", "m,turbine=t2 kw=1 1", "m,turbine=t2 kw=1 3000000", "m,turbine=t3 kw=1 7200000")
+	c.rollUp("m", "m_1h", time.Hour)
+	c.awaitWhole("m_1h", hour(1))
+	c.expire("m", hour(1).Add(time.Minute), hour(1))
+	c.deleteT1("m", time.Second, "keep")
+	own := c.within(model.Scope{Tags: map[string]string{"turbine": "t2"}})
+	own.answers("SHOW SERIES", "[m,turbine=t2]")
+	own.answers("SHOW SERIES WHERE time > 55m", "")
+	own.refuses("SHOW SERIES WHERE time > 10m AND time < 20m", "cuts the window")
+	c.answers("SHOW SERIES WHERE turbine != 't1'", "[m,turbine=t2] [m,turbine=t3]")
+	c.refuses("SHOW SERIES", "may also count points that were deleted")
+}
+
+func TestATableThatDoesNotExistIsInNoWrongPlace(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.write("m kw=1 1")
+	c.answers("SELECT kw FROM grid.weekly.unknown", "")
+	c.refuses("SELECT kw FROM grid.weekly.m", "it was written to")
+}
+
 func TestTheModelOfScopesCatchesPlantedBugs(t *testing.T) {
 	need.Long(t)
 	t.Parallel()

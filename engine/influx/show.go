@@ -56,7 +56,7 @@ func (s *session) show(name string, columns int, rows nameRows, p page) error {
 
 // showDatabases includes the request's own, since CREATE DATABASE leaves no trace on other nodes and a client may look for it.
 func (s *session) showDatabases(ctx context.Context) error {
-	tables, err := s.measurements(ctx, place{})
+	tables, err := s.measurements(ctx, place{}, nil)
 	if err != nil {
 		return err
 	}
@@ -76,7 +76,7 @@ func (s *session) showDatabases(ctx context.Context) error {
 // showRetentionPolicies gives each an endless duration, since here a retention belongs to a table.
 func (s *session) showRetentionPolicies(ctx context.Context, statement *influxql.ShowRetentionPoliciesStatement) error {
 	database := cmp.Or(statement.Database, s.database)
-	tables, err := s.measurements(ctx, place{database: database})
+	tables, err := s.measurements(ctx, place{database: database}, nil)
 	if err != nil {
 		return err
 	}
@@ -107,7 +107,7 @@ func (s *session) showMeasurements(ctx context.Context, statement *influxql.Show
 	if statement.WildcardDatabase {
 		asked.database = ""
 	}
-	tables, err := s.measurements(ctx, asked)
+	tables, err := s.measurements(ctx, asked, nil)
 	if err != nil {
 		return err
 	}

@@ -51,12 +51,16 @@ func (s *session) rawTable(table string) string {
 }
 
 // storedTables returns, in order, the tables that have a file, apart from those that a drop has hidden, or that have no row for the caller.
-func (s *session) storedTables(ctx context.Context) (stored []string, _ error) {
+// That takes reads for a scope, so it looks only at the wanted raw tables and their rollups.
+func (s *session) storedTables(ctx context.Context, wanted func(raw string) bool) (stored []string, _ error) {
 	tables, err := s.snapshot.State().Tables(ctx)
 	if err != nil {
 		return nil, err
 	}
 	for _, table := range tables {
+		if !wanted(s.rawTable(table)) {
+			continue
+		}
 		emptied, err := s.isEmptied(ctx, table)
 		if err != nil {
 			return nil, err
@@ -94,12 +98,16 @@ func (s *session) isEmptied(ctx context.Context, table string) (bool, error) {
 }
 
 // measurements returns, in order, the raw tables in a place that have rows, in themselves or in a rollup.
-func (s *session) measurements(ctx context.Context, in place) ([]string, error) {
-	stored, err := s.storedTables(ctx)
+// With a source, it returns only those that this names.
+func (s *session) measurements(ctx context.Context, in place, source *influxql.Measurement) ([]string, error) {
+	stored, err := s.storedTables(ctx, func(raw string) bool {
+		named := source == nil || source.Name == raw || source.Regex != nil && matcher{ctx}.matches(source.Regex.Val, raw)
+		return named && in.matches(s.placeOf(raw, in.database))
+	})
 	tables := map[string]bool{}
 	for _, table := range stored {
 		raw := s.rawTable(table)
-		if !tables[raw] && in.matches(s.placeOf(raw, in.database)) && (raw == table || s.snapshot.MayOutlive(table, raw)) {
+		if !tables[raw] && (raw == table || s.snapshot.MayOutlive(table, raw)) {
 			tables[raw] = true
 		}
 	}
@@ -144,14 +152,13 @@ func (s *session) tablesToSelect(ctx context.Context, m *influxql.Measurement) (
 // an empty panel would not say why.
 func (s *session) tablesOf(ctx context.Context, m *influxql.Measurement, asked place) ([]string, error) {
 	if m.Regex != nil {
-		tables, err := s.measurements(ctx, asked)
-		return slices.DeleteFunc(tables, func(table string) bool { return !matcher{ctx}.matches(m.Regex.Val, table) }), err
+		return s.measurements(ctx, asked, m)
 	}
 	if model.ValidateTable(m.Name) != nil {
 		return nil, nil
 	}
 	if found := s.placeOf(m.Name, asked.database); !asked.matches(found) {
-		if inScope, err := s.names.InScope(ctx, s.snapshot, m.Name); !inScope {
+		if tables, err := s.onlyStored(ctx, []string{m.Name}); len(tables) == 0 {
 			return nil, err
 		}
 		return nil, model.Refuse(model.Invalid, "measurement %q is not in database %.255q with retention policy %.255q: it was written to database %q with retention policy %q",
@@ -163,21 +170,27 @@ func (s *session) tablesOf(ctx context.Context, m *influxql.Measurement, asked p
 // tablesIn returns the tables of a SHOW statement, in order. One with no sources is about all of its database.
 func (s *session) tablesIn(ctx context.Context, sources influxql.Sources, database string) (all []string, _ error) {
 	if len(sources) == 0 {
-		return s.measurements(ctx, place{database: cmp.Or(database, s.database)})
-	}
-	stored, err := s.storedTables(ctx)
-	if err != nil {
-		return nil, err
+		return s.measurements(ctx, place{database: cmp.Or(database, s.database)}, nil)
 	}
 	for _, m := range sources.Measurements() {
 		tables, err := s.tablesOf(ctx, m, s.placeAsked(m, database))
 		if err != nil {
 			return nil, err
 		}
-		all = append(all, slices.DeleteFunc(tables, func(table string) bool { return !s.hasFiles(table, stored) })...)
+		all = append(all, tables...)
 	}
 	slices.Sort(all)
-	return slices.Compact(all), nil
+	return s.onlyStored(ctx, slices.Compact(all))
+}
+
+// onlyStored returns those of some tables that have rows, in themselves or in a rollup.
+func (s *session) onlyStored(ctx context.Context, tables []string) ([]string, error) {
+	raws := map[string]bool{}
+	for _, table := range tables {
+		raws[s.rawTable(table)] = true
+	}
+	stored, err := s.storedTables(ctx, func(raw string) bool { return raws[raw] })
+	return slices.DeleteFunc(tables, func(table string) bool { return !s.hasFiles(table, stored) }), err
 }
 
 // hasFiles reports whether a table or a rollup above it is among the stored ones.
