@@ -1027,7 +1027,7 @@ type GetStatusResponse struct {
 	// The time of the state in the newest checkpoint; absent if there is none.
 	CheckpointTime *timestamppb.Timestamp `protobuf:"bytes,26,opt,name=checkpoint_time,json=checkpointTime,proto3" json:"checkpoint_time,omitempty"`
 	// The writers were idle until a moment ago, so what they say of their rights to the bucket may be two minutes old. This
-	// request has made them try again, which takes a few seconds. Only a writer sets it.
+	// request has made them try again, which takes a few seconds. A reader or compactor passes on the word of the writer that it asked.
 	Rested        bool `protobuf:"varint,280,opt,name=rested,proto3" json:"rested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -70,4 +70,4 @@ Three idle writers, a reader and a compactor made 9.4 requests a second, for $75
 | **Keep the archive's pace, and rest all else** | Chosen. It makes 3.1 requests a second, for $12. |
 
 The archive is $6.50 of that, so the ten other kinds of write had to go down to one in two minutes. That is long for somebody who is looking for a fault, so a request for the status ends the rest. Probes and scrapes do not, or no real cluster would ever rest.
-The price is that the first `status` after a rest shows trials that are up to two minutes old, and a compactor's is not hurried at all. `member safe-to-stop` at first went by such a status, and now waits for new trials, unless it asks a reader.
+The price is that the first `status` after a rest shows trials that are up to two minutes old, and a compactor's is not hurried at all. `member safe-to-stop` at first went by such a status, and now waits for new trials, also when it asks a reader.

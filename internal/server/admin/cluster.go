@@ -16,7 +16,7 @@ import (
 func (s Cluster) GetStatus(context.Context, *connect.Request[api.GetStatusRequest]) (*connect.Response[api.GetStatusResponse], error) {
 	rested := s.node.Stir()
 	status := s.monitor.Diagnose()
-	status.Rested = rested
+	status.Rested = status.Rested || rested // A learner has it from the writer that it asked.
 	return connect.NewResponse(status), nil
 }
 

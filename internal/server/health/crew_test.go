@@ -2,11 +2,14 @@ package health
 
 import (
 	"bytes"
+	"context"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tidewell-grid/keelson/api"
@@ -66,6 +69,28 @@ func TestStatusVouchesOnlyForWritersThatWouldGoOnSaving(t *testing.T) {
 		if safe != c.safe || status.GetFailureTolerance() != c.spare || !slices.Equal(kindsOf(status.Problems), c.problems) {
 			t.Errorf("%s: %q are safe to stop, %d can fail, and the problems are %v", name, safe, status.GetFailureTolerance(), status.Problems)
 		}
+	}
+}
+
+// restedWriter answers as one whose trials of the bucket are old.
+type restedWriter struct {
+	api.UnimplementedClusterServiceHandler
+	name string
+}
+
+func (w restedWriter) GetStatus(context.Context, *connect.Request[api.GetStatusRequest]) (*connect.Response[api.GetStatusResponse], error) {
+	return connect.NewResponse(&api.GetStatusResponse{Cluster: "test", Name: w.name, Rested: true}), nil
+}
+
+func TestAReaderPassesOnThatTheWritersHaveRested(t *testing.T) {
+	_, handler := api.NewClusterServiceHandler(restedWriter{name: "writer-1"})
+	writer := httptest.NewServer(handler)
+	defer writer.Close()
+	news := writerNews{writers: start(t).news.writers}
+	news.writers.Client = writer.Client() // It has no limit of time.
+	status := &api.GetStatusResponse{Cluster: "test", Role: "reader", Members: []*api.Member{{Name: "writer-1", Voter: true, Address: writer.Listener.Addr().String()}}}
+	if informed := news.complete(status); !informed || !status.Rested {
+		t.Errorf("it has news: %v, and says that they have rested: %v", informed, status.Rested)
 	}
 }
 

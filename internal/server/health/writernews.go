@@ -55,7 +55,7 @@ func (n *writerNews) complete(status *api.GetStatusResponse) bool {
 		}
 	}
 	status.FailureTolerance, status.CriticalZones, status.Lost = answer.FailureTolerance, answer.CriticalZones, answer.Lost
-	status.Archive = answer.Archive
+	status.Archive, status.Rested = answer.Archive, answer.Rested
 	return true
 }
 
