@@ -1,6 +1,7 @@
 package keelson_test
 
 import (
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -36,7 +37,17 @@ func TestProbesHaveAPortThatServesNothingElseAndThatAFloodDoesNotReach(t *testin
 		}
 		return response.StatusCode, response.Body.Close()
 	}
-	for path, want := range map[string]int{"/livez": 200, "/readyz": 200, "/": 404, "/metrics": 404, "/debug/pprof/": 404} {
+	insist(t, func() error { // A busy machine can cost a sole writer its lease for a moment. Only that answer is waited out.
+		status, err := statusOf("/readyz")
+		if status == http.StatusServiceUnavailable {
+			return errors.New("it is not ready")
+		}
+		if status != http.StatusOK {
+			t.Errorf("/readyz: got %d, %v", status, err)
+		}
+		return nil
+	})
+	for path, want := range map[string]int{"/livez": 200, "/": 404, "/metrics": 404, "/debug/pprof/": 404} {
 		if got, err := statusOf(path); got != want {
 			t.Errorf("%s: got %d, %v", path, got, err)
 		}

@@ -57,9 +57,12 @@ func TestTheWorkOfAnEndedTermSetsNoValue(t *testing.T) {
 	})
 	var old call
 	var version uint64
-	insist(t, func() (err error) {
+	insist(t, func() error { // An attempt whose term ends meanwhile may be saved with no answer, so each reads the version anew.
 		old = <-calls
-		version, err = old.node.CompareAndSet(old.ctx, "cursor", 0, []byte("first"))
+		value, err := old.node.Get(old.ctx, "cursor", latest)
+		if err == nil {
+			version, err = old.node.CompareAndSet(old.ctx, "cursor", value.Version, []byte("first"))
+		}
 		return err
 	})
 	// The lead comes back, so only the term tells the old work from new.

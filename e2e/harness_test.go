@@ -182,9 +182,12 @@ func (c cluster) postLinesTo(ctx context.Context, writer *local.Node, path, line
 // write saves points through the leader, retrying as a client may.
 func (c cluster) write(table string, points []point) {
 	c.t.Helper()
-	c.eventually("the points are saved", func(ctx context.Context) error {
-		return c.postLines(ctx, c.leader(), lineProtocol(table, points))
-	})
+	c.writeLines(lineProtocol(table, points))
+}
+
+func (c cluster) writeLines(lines string) {
+	c.t.Helper()
+	c.eventually("the points are saved", func(ctx context.Context) error { return c.postLines(ctx, c.leader(), lines) })
 }
 
 // list returns the live files of a table, linearizably.

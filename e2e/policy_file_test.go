@@ -16,7 +16,7 @@ func TestAPolicyFileIsAppliedBehindTheGuardRailsAndUndone(t *testing.T) {
 	t.Parallel()
 	c := cluster{localtest.NewAsShipped(t, local.Config{Writers: 1}), t, nil}
 	c.check(c.Start(c.ctx()))
-	c.check(c.postLines(c.ctx(), c.leader(), "wind power=1 1767225600000000000"))
+	c.writeLines("wind power=1 1767225600000000000")
 	c.keelson("policy", "rollup", "wind", "--into", "wind_1d", "--window", "1d", "--integral", "power")
 	c.keelson("policy", "retention", "sun", "9d")
 	before, file := c.keelson("policy", "export"), filepath.Join(t.TempDir(), "policies.yaml")
@@ -46,7 +46,7 @@ func TestAPolicyFileIsAppliedBehindTheGuardRailsAndUndone(t *testing.T) {
 
 	applied := apply(`tables: [{name: wind, retention: 1h}, {name: sun}, {name: "*", retention: 1d, rollups: [{into: "*_1h", window: 1h}]}]`, "--yes").expect(t, 0, "Applied 5 of 5")
 	c.keelson("undo", "--yes", regexp.MustCompile(`keelson undo ([\d,]+)`).FindStringSubmatch(applied.err)[1])
-	c.check(c.postLines(c.ctx(), c.leader(), "tide level=1"))
+	c.writeLines("tide level=1")
 	unchanged("the undo")
 	c.try("delete", "wi*", "--from", "2026-01-01", "--to", "2026-01-03", "--dry-run").expect(t, 0, "reaches no table")
 	c.try("query", "SELECT count(power) FROM wind").expect(t, 0, " 1")

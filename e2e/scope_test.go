@@ -73,7 +73,9 @@ func TestASendersLinesOutsideItsScopeAreRefusedAndTheOthersSaved(t *testing.T) {
 	need.Long(t)
 	c := start(t, local.Config{Writers: 1, Readers: 1, TLS: true})
 	token := c.issue("token", "gateway", "--right", "read,ingest", "--table", "wind*", "--tag", "farm=north")
-	c.check(c.postLinesTo(c.ctx(), c.leader(), "/write?db=secret", "wind_south,farm=south kw=1 1"))
+	c.eventually("another's table is begun", func(ctx context.Context) error {
+		return c.postLinesTo(ctx, c.leader(), "/write?db=secret", "wind_south,farm=south kw=1 1")
+	})
 	var lines strings.Builder
 	for i := range 100 { // The parser's fast path begins after some lines.
 		fmt.Fprintf(&lines, "wind,farm=north kw=1 %d\n", 1e9+i)

@@ -97,7 +97,7 @@ func TestNoUndoRemovesTheOnlyRecordOfSomePoints(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Writers: 1, Flags: withUndoWindow})
-	c.check(c.postLines(c.ctx(), c.Nodes(model.Writer)[0], "wind kw=1 1"))
+	c.writeLines("wind kw=1 1")
 	c.keelson("policy", "rollup", "wind", "--into", "wind_1h", "--window", "1h")
 	c.awaitCount("wind_1h", "kw", 1)
 	set := regexp.MustCompile(`(?m)^\d+`).FindString(c.keelson("history", "--table", "wind"))
