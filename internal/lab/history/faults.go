@@ -50,7 +50,7 @@ func (p *player) raise(words) error {
 func (p *player) barrage(w words) error {
 	before := p.cluster.replica.View()
 	wasDue := func(d pendingDelete) bool {
-		return d.Index <= before.Position().Index && before.Jobs().Revocable(d.Index) == nil
+		return d.Index <= before.Position().Index && (before.Jobs().Revocable(d.Index) == nil || !p.hasWindow())
 	}
 	_ = p.heal(w)
 	p.node.work.slow(300 * time.Millisecond)

@@ -79,6 +79,8 @@ type regrets struct {
 	superseded bool
 	links      [][2]string
 	reached    map[string]bool
+	// retained holds the tables whose retention has been changed since the first of them, by mistake or not.
+	retained map[string]bool
 	// objection is the model's to a step that the cluster has taken since. An undo must then be refused.
 	objection error
 }
@@ -87,7 +89,7 @@ type regrets struct {
 func (p *player) makeMistake(w words) error {
 	innocent, before, began := p.model.Clone(), p.cluster.replica.Position().Index, p.now()
 	if p.regrets == nil {
-		p.regrets = &regrets{made: map[uint64]meaning.Time{}, links: p.rollupLinks(), reached: map[string]bool{}}
+		p.regrets = &regrets{made: map[uint64]meaning.Time{}, links: p.rollupLinks(), reached: map[string]bool{}, retained: map[string]bool{}}
 	}
 	objection := p.regrets.objection
 	p.playUnseen(strings.Join(w, " "))
@@ -147,6 +149,9 @@ func (p *player) observeBeyond(reached map[string]bool, links [][2]string) error
 	synctest.Wait()
 	for table := range reached {
 		p.model.Overlook(table, p.now())
+		if p.regrets.retained[table] {
+			p.model.OverlookVeils(table)
+		}
 	}
 	for _, table := range slices.DeleteFunc(p.model.Tables(), func(table string) bool { return reached[table] }) {
 		sight, err := p.look(table)

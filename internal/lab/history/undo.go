@@ -3,6 +3,7 @@ package history
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing/synctest"
@@ -18,6 +19,8 @@ const (
 	undoMeetsCarried = "an undo meets a file that a job has carried its rows into"
 	undoMeetsThinned = "an undo makes windows due"
 	undoMeetsVeil    = "an undo lifts a veil"
+	// undoWouldDestroy is a refusal that the player has shown to be right. The others are only counted, as undoIsRefused.
+	undoWouldDestroy = "an undo would destroy the only record of a point"
 )
 
 // DrawUndone returns a history whose mistakes are undone while the cluster runs. Its grace is short, so an object that is
@@ -115,7 +118,11 @@ func (p *player) tellRevocable() {
 func (p *player) changeRetention(method string, request fields) error {
 	index, err := p.orderAt(method, request)
 	if err == nil {
-		p.model.Reprieve(request["table"].(string), index)
+		table := request["table"].(string)
+		p.model.Reprieve(table, index)
+		if p.regrets != nil {
+			p.regrets.retained[table] = true
+		}
 	}
 	return err
 }
@@ -155,6 +162,12 @@ func (p *player) undo(w words) error {
 	var answer struct{ Tables []struct{ Table string } }
 	err = p.node.call("MaintenanceService/Undo", fields{"id": model.NewIDAt(before.Clock().Present()).String(), "indexes": indexes}, &answer)
 	switch text := fmt.Sprint(err); {
+	case slices.ContainsFunc(slices.Collect(maps.Keys(sole)), func(rollup string) bool {
+		return len(sole[rollup]) > 0 && strings.Contains(text, fmt.Sprintf("%q is the only record", rollup))
+	}):
+		p.note("%s", text)
+		p.Reached[undoWouldDestroy] = true
+		return errPlayed
 	case strings.Contains(text, "later commands depend"), strings.Contains(text, "would be cleared"), strings.Contains(text, "only record"):
 		p.note("%s", text)
 		p.Reached[undoIsRefused] = true

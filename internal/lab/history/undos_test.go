@@ -96,7 +96,7 @@ func TestUndosThatMustBeDone(t *testing.T) {
 func TestUndosThatWouldDestroyRowsAreRefused(t *testing.T) {
 	need.Long(t)
 	eachKnown(t, "testdata/refused/*.txt", func(t *testing.T, h History) {
-		if result := Play(t, h, Options{}); result.Fault != nil || !result.Reached[undoIsRefused] {
+		if result := Play(t, h, Options{}); result.Fault != nil || !result.Reached[undoWouldDestroy] {
 			t.Errorf("%v, and it reached %v\n%s", result.Fault, result.Reached, strings.Join(result.Trace, "\n"))
 		}
 	})

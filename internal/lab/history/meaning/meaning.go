@@ -109,6 +109,8 @@ type table struct {
 	points map[Point]standing
 	// took holds the points that it showed until its own retention took them.
 	took []Point
+	// remade holds those that it showed before an undo, and has not shown since.
+	remade []Point
 
 	// The zero Rollup is a raw table's.
 	Rollup
@@ -248,6 +250,7 @@ func (m *Model) Clone() *Model {
 		copied := *t
 		copied.points, copied.lost, copied.sealed, copied.cuts = maps.Clone(t.points), slices.Clone(t.lost), slices.Clone(t.sealed), slices.Clone(t.cuts)
 		copied.took, copied.spared, copied.retentions = slices.Clone(t.took), slices.Clone(t.spared), slices.Clone(t.retentions)
+		copied.remade = slices.Clone(t.remade)
 		clone.tables[name] = &copied
 	}
 	return clone

@@ -349,9 +349,15 @@ func (m *Model) Hide(name string, span Span) {
 // Undo is Hide for the undo of orders that have reached a table. A rollup above a cleared one may have made windows meanwhile too.
 func (m *Model) Undo(name string) {
 	for _, t := range m.upward(m.table(name))[1:] {
-		if t.filling != Cleared {
-			t.unshow(Span{Always, Never})
+		if t.filling == Cleared {
+			continue
 		}
+		for p, s := range t.points {
+			if s.shown {
+				t.remade = append(t.remade, p)
+			}
+		}
+		t.unshow(Span{Always, Never})
 	}
 }
 

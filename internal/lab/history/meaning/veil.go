@@ -38,6 +38,13 @@ func (m *Model) SetRevocable(indexes []uint64) {
 	maps.DeleteFunc(m.reprieves, func(index uint64, _ reprieve) bool { return !slices.Contains(indexes, index) })
 }
 
+// OverlookVeils follows a change of a table's retention at which nobody has looked. It may have lifted any veil.
+func (m *Model) OverlookVeils(name string) {
+	if t := m.table(name); t.raw() {
+		t.change(func(_ Point, s *standing) { s.shown = s.shown || s.duty == free && s.cause == expired })
+	}
+}
+
 // judgeVeiled is for a raw point that retention has taken from view, just now or earlier. A rollup may yet count one that is veiled.
 func (m *Model) judgeVeiled(t *table, p Point, was, after standing, fault string) (standing, string) {
 	switch isVeiled := was.duty == free && !was.shown; {
