@@ -31,4 +31,4 @@ During the roll, old nodes refused the scoped token, and new ones refused an old
 
 In a copy of `examples/tally`, a counter under `WhileLeading` lost and repeated no step through six frozen leaders. A woken leader set nothing, even under a key that nobody else had touched.
 Values came back from a restore, went back with one, and were served by a paged reader. Specs held through an undo, `--erase`, expired raw rows and both kinds of restore.
-I did not wait for a delete with a spec to reach the state `erased`, and tried no standby.
+An erased delete with a spec and a tag showed the text of the first and a hash of the second, and spared a later write. I tried no standby.
