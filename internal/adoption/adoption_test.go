@@ -23,7 +23,7 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// rig is a writer on the real state machine. Each of its objects holds the time of one row, in digits.
+// rig is a writer on the real state machine. Each of its objects holds the time of one row, in digits, which are also the value of its tags.
 type rig struct {
 	t     *testing.T
 	store *bucket.Memory
@@ -101,7 +101,12 @@ func (r *rig) DescribeOriginal(ctx context.Context, objects model.Objects, task 
 	if err != nil {
 		return model.Original{}, model.Refuse(model.Invalid, "it holds no time")
 	}
-	return model.Original{Description: model.Description{Span: model.Span{Min: at, Max: at}, Rows: 1}}, nil
+	takesRow := func(d model.Delete) bool {
+		d.Span = model.AllTime() // It may have been adopted by another time.
+		return d.Hides(at, func(string) string { return string(body) })
+	}
+	described := model.Description{Span: model.Span{Min: at, Max: at}, Rows: 1}
+	return model.Original{Description: described, LacksErased: !slices.ContainsFunc(task.Erased, takesRow)}, nil
 }
 
 func (r *rig) adoption(owned bool) *Adoption {

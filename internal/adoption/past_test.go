@@ -89,6 +89,24 @@ func TestADeleteBeforeTheDropBarsTheNextAdoption(t *testing.T) {
 	r.expect(false, 1, 0, barred, barred, barred, barred, barred, barred) // The last file is later than the delete's span.
 }
 
+func TestADeleteWhoseTagsAreHashedBarsJustTheOriginalOfItsRows(t *testing.T) {
+	r := newRig(t, 3)
+	r.expect(false, 3, 0)
+	r.rewrite()
+	tags := []*logpb.RowDelete_Tag{{Name: "turbine", Value: "1"}}
+	r.order(&logpb.Order{Action: &logpb.Order_Delete{Delete: &logpb.RowDelete{Id: r.log.ID().Bytes(), MaxTime: 5, Tags: tags}}})
+	index := r.view().Position().Index
+	passed := &logpb.JobResult{Unchanged: []*logpb.JobResult_Input{jobs.InputOf(r.files()[0])}, Passes: []*logpb.JobResult_Pass{{Delete: index}}}
+	r.runJob(&logpb.Job{Kind: jobs.Delete, Table: "t", MaxTime: 5, Cause: index}, passed)
+	hash := &logpb.JobsCommand_HashTags{Key: "a key", Indexes: []uint64{index}}
+	r.maintain(&logpb.JobsCommand{Change: &logpb.JobsCommand_HashTags_{HashTags: hash}})
+	if tag := r.view().Deletes()[0].Delete.Tags[0]; tag.Value != model.HashTag(hash.Key, "1") {
+		t.Fatalf("the state has %v", tag)
+	}
+	r.drop()
+	r.expect(false, 2, 0, "would return")
+}
+
 func TestWhatItsTableLacksWasNotAdoptedBefore(t *testing.T) {
 	r := newRig(t, 1)
 	r.expect(false, 1, 0)

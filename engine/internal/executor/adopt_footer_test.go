@@ -109,11 +109,23 @@ func TestOnlyItsTagsShowThatAnOriginalLacksErasedRows(t *testing.T) {
 	} {
 		unrelated := model.Delete{Span: model.AllTime(), Tags: map[string]string{"turbine": "z"}}
 		byAnotherTime := model.Delete{Span: model.Span{Min: -9, Max: -8}, Tags: c.tags}
-		found, err := adoptBody(newAdopter(), body, unrelated, byAnotherTime)
-		if err != nil || found.LacksErased != c.lacks {
-			t.Errorf("after a delete of %v: got %t and %v", c.tags, found.LacksErased, err)
+		for _, key := range []string{"", "a key"} {
+			found, err := adoptBody(newAdopter(), body, hashed(unrelated, "another key"), unrelated, hashed(byAnotherTime, key))
+			if err != nil || found.LacksErased != c.lacks {
+				t.Errorf("after a delete of %v under the key %q: got %t and %v", c.tags, key, found.LacksErased, err)
+			}
 		}
 	}
+}
+
+// hashed returns a delete as the state keeps it once it is erased. The empty key leaves it as it is.
+func hashed(d model.Delete, key string) model.Delete {
+	hashes := map[string]string{}
+	for name, value := range d.Tags {
+		hashes[name] = model.HashTag(key, value)
+	}
+	d.Tags, d.TagKey = hashes, key
+	return d
 }
 
 func TestASeriesWithNoPointIsNotListed(t *testing.T) {
