@@ -1022,7 +1022,9 @@ type ListDeletesRequest struct {
 	// Only the deletes that reach this table.
 	Table string `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	// Only the delete that was saved at this index. The node waits until it has applied that index.
-	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// Only the deletes that were saved before this index.
+	BeforeIndex   uint64 `protobuf:"varint,3,opt,name=before_index,json=beforeIndex,proto3" json:"before_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1071,16 +1073,25 @@ func (x *ListDeletesRequest) GetIndex() uint64 {
 	return 0
 }
 
+func (x *ListDeletesRequest) GetBeforeIndex() uint64 {
+	if x != nil {
+		return x.BeforeIndex
+	}
+	return 0
+}
+
 type ListDeletesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Those that are pending or hidden, and the latest 1,000 others, oldest first.
+	// Those that are pending or hidden, and the latest 1,000 others, oldest first. It goes back over at most 2,000 of the former.
 	Deletes []*Deletion `protobuf:"bytes,1,rep,name=deletes,proto3" json:"deletes,omitempty"`
 	Read    *Read       `protobuf:"bytes,2,opt,name=read,proto3" json:"read,omitempty"`
 	// The cluster's id, and the time by its clock at which all this held.
-	Cluster       string                 `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Time          *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cluster string                 `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Time    *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
+	// Set if earlier deletes are pending or hidden. Ask again with this as before_index.
+	NextBeforeIndex uint64 `protobuf:"varint,5,opt,name=next_before_index,json=nextBeforeIndex,proto3" json:"next_before_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListDeletesResponse) Reset() {
@@ -1139,6 +1150,13 @@ func (x *ListDeletesResponse) GetTime() *timestamppb.Timestamp {
 		return x.Time
 	}
 	return nil
+}
+
+func (x *ListDeletesResponse) GetNextBeforeIndex() uint64 {
+	if x != nil {
+		return x.NextBeforeIndex
+	}
+	return 0
 }
 
 // Deletion follows a delete until nothing is left of its rows.
@@ -3687,15 +3705,17 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x06impact\x18\x02 \x01(\v2\x12.keelson.v1.ImpactR\x06impact\x12%\n" +
 	"\x0efrozen_rollups\x18\x03 \x03(\tR\rfrozenRollups\x12,\n" +
 	"\arollups\x18\x04 \x03(\v2\x12.keelson.v1.ImpactR\arollups\x12\x18\n" +
-	"\abackups\x18( \x03(\tR\abackups\"@\n" +
+	"\abackups\x18( \x03(\tR\abackups\"c\n" +
 	"\x12ListDeletesRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb5\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12!\n" +
+	"\fbefore_index\x18\x03 \x01(\x04R\vbeforeIndex\"\xe1\x01\n" +
 	"\x13ListDeletesResponse\x12.\n" +
 	"\adeletes\x18\x01 \x03(\v2\x14.keelson.v1.DeletionR\adeletes\x12$\n" +
 	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read\x12\x18\n" +
 	"\acluster\x18\x03 \x01(\tR\acluster\x12.\n" +
-	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\xed\x03\n" +
+	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12*\n" +
+	"\x11next_before_index\x18\x05 \x01(\x04R\x0fnextBeforeIndex\"\xed\x03\n" +
 	"\bDeletion\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x18\n" +

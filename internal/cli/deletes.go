@@ -18,9 +18,10 @@ const deletePollInterval = 200 * time.Millisecond
 const ownCopies = "Erasure covers every standby. A copy from `keelson mirror --once`, a removed standby and a bucket that a promotion has left are yours to erase."
 
 type jobDeletes struct {
-	Index uint64 `arg:"" optional:"" help:"Print a report of only the delete that was saved at this index."`
-	Erase bool   `help:"Make the order at that index final now, so that it cannot be undone, and its rows are removed. It may be any order that keelson history offers to undo."`
-	Yes   bool   `short:"y" help:"Do not ask."`
+	Index  uint64 `arg:"" optional:"" help:"Print a report of only the delete that was saved at this index."`
+	Before uint64 `placeholder:"INDEX" help:"List only the deletes that were saved before this index. A list has at most 2,000 that are pending or hidden."`
+	Erase  bool   `help:"Make the order at that index final now, so that it cannot be undone, and its rows are removed. It may be any order that keelson history offers to undo."`
+	Yes    bool   `short:"y" help:"Do not ask."`
 	anyTable
 	retriable
 }
@@ -29,7 +30,7 @@ func (c *jobDeletes) Run(ctx context.Context, s *session) error {
 	if c.Erase {
 		return c.erase(ctx, s)
 	}
-	listed, err := call(ctx, s, s.Maintenance.ListDeletes, &api.ListDeletesRequest{Table: c.Table, Index: c.Index})
+	listed, err := call(ctx, s, s.Maintenance.ListDeletes, &api.ListDeletesRequest{Table: c.Table, Index: c.Index, BeforeIndex: c.Before})
 	if err != nil {
 		return err
 	}
@@ -44,6 +45,9 @@ func (c *jobDeletes) Run(ctx context.Context, s *session) error {
 			rows.row(d.Index, d.Table, d.State, d.Tables[0].Rows, d.Selects, d.WaitsFor)
 		}
 		rows.flush()
+		if listed.NextBeforeIndex != 0 {
+			fmt.Fprintf(s.Out, "Earlier deletes are pending or hidden too. To list them, add --before %d.\n", listed.NextBeforeIndex)
+		}
 		if slices.ContainsFunc(listed.Deletes, func(d *api.Deletion) bool { return d.State == "erased" }) {
 			fmt.Fprintln(s.Out, ownCopies)
 		}

@@ -104,7 +104,7 @@ func AwaitsDeletionOf(original string) string {
 
 func deletionOf(view *state.View, erasure *logpb.Erasure) *api.Deletion {
 	work, d := view.Jobs(), erasure.Delete
-	out := &api.Deletion{Index: d.Index, Table: erasure.Table, Saved: api.TimeOf(d.At)}
+	out := &api.Deletion{Index: d.Index, Table: erasure.Table, By: erasure.By, Saved: api.TimeOf(d.At)}
 	if !tables.IsRevocable(d) {
 		out.Final = api.TimeOf(cmp.Or(d.FinalAt, d.At))
 	}

@@ -1786,7 +1786,9 @@ type Erasure struct {
 	Below  []string `protobuf:"bytes,470,rep,name=below,proto3" json:"below,omitempty"`
 	Window int64    `protobuf:"varint,471,opt,name=window,proto3" json:"window,omitempty"`
 	// From level 7, in place of those two.
-	Record        *DeleteRecord `protobuf:"bytes,472,opt,name=record,proto3" json:"record,omitempty"`
+	Record *DeleteRecord `protobuf:"bytes,472,opt,name=record,proto3" json:"record,omitempty"`
+	// With a record: who gave the order. Orders are forgotten sooner than deletes.
+	By            string `protobuf:"bytes,473,opt,name=by,proto3" json:"by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1903,6 +1905,13 @@ func (x *Erasure) GetRecord() *DeleteRecord {
 		return x.Record
 	}
 	return nil
+}
+
+func (x *Erasure) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
 }
 
 // DeleteRecord says whose points a delete or a drop took. It never changes, and a restore that repeats the delete passes it on.
@@ -6444,7 +6453,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x0fCUT_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tCUT_WIDEN\x10\x01\x12\f\n" +
 	"\bCUT_KEEP\x10\x02B\b\n" +
-	"\x06_shard\"\xb7\x04\n" +
+	"\x06_shard\"\xc8\x04\n" +
 	"\aErasure\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x121\n" +
 	"\x06delete\x18\x02 \x01(\v2\x19.keelson.log.v1.RowDeleteR\x06delete\x122\n" +
@@ -6461,7 +6470,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04void\x18\x82\x01 \x01(\bR\x04void\x12\x15\n" +
 	"\x05below\x18\xd6\x03 \x03(\tR\x05below\x12\x17\n" +
 	"\x06window\x18\xd7\x03 \x01(\x03R\x06window\x125\n" +
-	"\x06record\x18\xd8\x03 \x01(\v2\x1c.keelson.log.v1.DeleteRecordR\x06record\x1a\xa0\x01\n" +
+	"\x06record\x18\xd8\x03 \x01(\v2\x1c.keelson.log.v1.DeleteRecordR\x06record\x12\x0f\n" +
+	"\x02by\x18\xd9\x03 \x01(\tR\x02by\x1a\xa0\x01\n" +
 	"\x04Part\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
 	"\x06remade\x18\x02 \x01(\bR\x06remade\x12\x12\n" +

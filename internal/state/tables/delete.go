@@ -336,10 +336,13 @@ func (v *View) checkRoomToErase(reaches []Reach, revocable bool) error {
 	return v.checkRoom(reaches[0].Table)
 }
 
-// newErasure gives a delete its index.
-func (s *State) newErasure(table string, d *logpb.RowDelete, record *logpb.DeleteRecord, env jobs.Env) *logpb.Erasure {
+// newErasure gives a delete its index. It keeps the record and the giver of its order, if that has a record.
+func (s *State) newErasure(table string, d *logpb.RowDelete, order *logpb.Order, env jobs.Env) *logpb.Erasure {
 	d.Index, d.At = env.At.Index, env.Clock.Wall
-	erasure := &logpb.Erasure{Table: table, Delete: proto.CloneOf(d), Record: record, RowsUntil: s.rowsUntil(table, spans.Of(d), env)}
+	erasure := &logpb.Erasure{Table: table, Delete: proto.CloneOf(d), RowsUntil: s.rowsUntil(table, spans.Of(d), env)}
+	if order.GetRecord() != nil {
+		erasure.Record, erasure.By = order.Record, order.By
+	}
 	stamp(erasure.Delete, env)
 	return erasure
 }

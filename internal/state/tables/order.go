@@ -183,6 +183,6 @@ func (v *View) planErasure(order *logpb.Order, files jobs.Lister) (plan, error) 
 	}
 	return plan{reaches, func(s *State, env jobs.Env) {
 		order.Record = record
-		s.erase(s.newErasure(order.Table, d, record, env), reaches, env)
+		s.erase(s.newErasure(order.Table, d, order, env), reaches, env)
 	}}, err
 }

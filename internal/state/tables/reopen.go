@@ -109,7 +109,7 @@ func (v *View) planDrop(order *logpb.Order) (plan, error) {
 		if order.Record != nil {
 			order.Record = &logpb.DeleteRecord{Named: table, Raw: table, MinTime: all.Min, MaxTime: all.Max, Drop: true}
 		}
-		if s.erase(s.newErasure(table, d, order.Record, env), reaches, env); !s.restoring { // The lost history may have set it again.
+		if s.erase(s.newErasure(table, d, order, env), reaches, env); !s.restoring { // The lost history may have set it again.
 			s.endReservation(s.Root(table), table)
 		}
 		s.dropStanding(table)

@@ -80,7 +80,7 @@ func (s *State) RepeatDelete(order *logpb.Order, env jobs.Env) (repeated Repeate
 	if points.Min <= points.Max {
 		table, d.MinTime, d.MaxTime, d.Shard = record.Raw, points.Min, points.Max, record.Shard
 	}
-	erasure := s.newErasure(table, d, record, env)
+	erasure := s.newErasure(table, d, order, env)
 	p := deletePlan{View: &s.View, files: env.Catalog, delete: d, repeated: erasure}
 	switch r := s.rollupToDeleteFrom(table, d); {
 	case points.Min > points.Max:
