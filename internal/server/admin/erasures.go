@@ -110,9 +110,9 @@ func findErasure(work *tables.View, index uint64) *logpb.Erasure {
 }
 
 func errNoDelete(view *state.View, index uint64) error {
-	for order, undoneAt := range view.Jobs().History() {
-		if order.Index == index && undoneAt != 0 {
-			return model.Refuse(model.NotFound, "the order at index %d was undone at index %d, so it deletes nothing", index, undoneAt)
+	for order := range view.Jobs().Orders() {
+		if slices.Contains(order.GetUndo().GetLeftOut(), index) {
+			return model.Refuse(model.NotFound, "the order at index %d was undone at index %d, so it deletes nothing", index, order.Index)
 		}
 	}
 	return model.Refuse(model.NotFound, "no delete is remembered at index %d; `keelson history` shows the index of each", index)

@@ -30,12 +30,7 @@ func (s Maintenance) Undo(ctx context.Context, req *connect.Request[api.UndoRequ
 	if err != nil {
 		return nil, err
 	}
-	res := &api.UndoResponse{}
-	for o := range view.Jobs().Orders() {
-		if slices.Contains(indexes, o.Index) {
-			res.Orders = slices.Insert(res.Orders, 0, orderOf(ctx, o))
-		}
-	}
+	res := &api.UndoResponse{Orders: ordersAt(ctx, view, indexes)}
 	res.Tables, err = s.rehearseUndo(ctx, view, indexes, req.Msg.DryRun)
 	if req.Msg.DryRun {
 		return respond(res, err)
