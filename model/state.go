@@ -57,6 +57,8 @@ type Coverage struct {
 	Whole []Span
 	// Frozen holds the windows of a rollup that are never made again, as when their source has expired.
 	Frozen []Span
+	// Outdated holds those of them that are in fact to be made again, from rows that are past their retention and kept only for an undo.
+	Outdated []Span
 	// Widened holds the windows that would be whole, had a delete not taken more from them than from the tables below.
 	Widened []Span
 	// Surplus holds the windows that may count points which were deleted or overwritten in the raw table. None of them is whole.

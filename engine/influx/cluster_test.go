@@ -355,6 +355,11 @@ func (c cluster) retain(table string, since time.Time) {
 func (c cluster) expire(table string, before, gone time.Time) {
 	c.t.Helper()
 	c.retain(table, before)
+	c.awaitHidden(table, gone)
+}
+
+func (c cluster) awaitHidden(table string, gone time.Time) {
+	c.t.Helper()
 	eventually(c.t, func(ctx context.Context) error {
 		for _, file := range c.list(ctx, table, model.AllTime()).Files {
 			old := model.Span{Min: file.Span.Min, Max: min(file.Span.Max, gone.UnixNano()-1)}

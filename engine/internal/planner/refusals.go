@@ -86,6 +86,25 @@ func (q Query) refuseEdges(tiers []Tier) error {
 		strings.Join(rollups, ", "))
 }
 
+// CheckCurrent refuses a query that touches an outdated window for which no other table is whole. That may count deleted points,
+// or lack undone ones, and its files cannot show which. Single points are never read from it.
+func CheckCurrent(q Query, tiers []Tier) error {
+	if q.Points || q.Span.Min > q.Span.Max {
+		return nil
+	}
+	for _, t := range tiers[1:] {
+		waiting := spansOf(t.Outdated).intersect(spanSet{q.Span}.widened(t.Grain))
+		for _, other := range tiers {
+			waiting = waiting.minus(other.Whole)
+		}
+		if len(waiting) > 0 {
+			return model.Refuse(model.Precondition, "the points %v have expired, and the rollup %q has yet to make their windows, as after a delete or an undo: "+
+				"ask again, or leave that time out; `keelson policy` shows whether a rollup is paused or late", waiting.widened(t.Grain), t.Table)
+		}
+	}
+	return nil
+}
+
 // RefuseSurplus is for an answer about a table that depends on windows which may count deleted points.
 func RefuseSurplus(table string, windows Leg) error {
 	return model.Refuse(model.Precondition, "some points %v remain only in the rollup %q, which may also count points that were deleted or overwritten in %q: "+

@@ -25,6 +25,9 @@ type Unfit = planner.Unfit
 // plan returns legs that count just the selected points, together with some rows from windows that the span cuts. Where the catalog
 // cannot show that, it asks the files before it refuses. For only last values, the legs may also count points from before the span.
 func (s *Snapshot) plan(ctx context.Context, selector Selector, how Aggregation, q planner.Query, tiers []planner.Tier) (legs []Leg, clipped []*partial, err error) {
+	if err := planner.CheckCurrent(q, tiers); err != nil {
+		return nil, nil, err
+	}
 	q.Discreet = len(s.scope.Tags) > 0
 	legs, err = planner.Plan(q, tiers)
 	if err == nil {

@@ -158,9 +158,24 @@ func (v *View) veilCoverage(t *Table, span model.Span, coverage model.Coverage) 
 	if r := t.Rollup; r != nil {
 		for veiled := range v.Table(r.Source).veiled.Spans(r.align(span)) {
 			coverage.Frozen = joined(coverage.Frozen, slices.Values([]model.Span{r.align(veiled)}))
+			coverage.Outdated = joined(coverage.Outdated, slices.Values(v.outdated(t, r.align(veiled))))
 		}
 	}
 	return coverage
+}
+
+// outdated returns the windows that a rollup shows within a span, and that it or one below it has yet to make again.
+func (v *View) outdated(t *Table, span model.Span) []model.Span {
+	var due spans.Timeline
+	for below := range v.chain(t.Name) {
+		if below.Cleared { // It makes nothing, and a delete that cuts its windows must widen or keep them.
+			return nil
+		}
+		for dirty := range below.windows.Dirty().Spans(span) {
+			due.AddAll(t.veiled.Gaps(t.Rollup.align(dirty), t.Rollup.Window))
+		}
+	}
+	return slices.Collect(due.Spans(span))
 }
 
 // joined returns the union of some spans, in order.
