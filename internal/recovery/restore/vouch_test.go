@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tidewell-grid/keelson/internal/recovery/restore"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -51,5 +52,17 @@ func TestTheAdvisedVouchEndsNoOtherDoubtOfAFrozenWindow(t *testing.T) {
 	r.expire(t, raw)
 	if r = r.loseUnsynced(t, 5, func(ruin) {}); r.isWhole("hours", firstHour) {
 		t.Error("the hour is whole, though nobody has vouched for the points that were left behind")
+	}
+}
+
+func TestTheAdvisedVouchTakesInAWindowThatARollupsRetentionFreezes(t *testing.T) {
+	r, _ := withAnHour(t)
+	r.order(t, &logpb.Order{Table: "hours", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Rollup, Into: "days", Window: 24 * hour}}})
+	r.retain(t, "hours", 2*hour)
+	r.uploadUnsynced(t, at(5))
+	plan := must(r.plan(t, toTheEnd))
+	r.apply(t, plan, restore.Options{})
+	if got := plan.InDoubt(); len(got) != 1 || got[0].From.UnixNano() != 0 || got[0].To.UnixNano() != 24*hour-1 {
+		t.Errorf("it advises %v, and not the first day", got)
 	}
 }

@@ -122,10 +122,9 @@ func (v *View) ToVouchFor(table string, doubted model.Span, now int64) model.Spa
 // frozenAround returns an instant, with the windows there that are frozen or may be as soon as retention has caught up.
 func (v *View) frozenAround(table string, instant, now int64) model.Span {
 	around := model.Span{Min: instant, Max: instant}
-	retention := v.Table(table).Retention
 	for r := range v.above(table) {
 		window := spans.Window(instant, r.Window)
-		if r.windows.Frozen().Overlaps(window) || retention != nil && window.Max < spans.Plus(now, -retention.GetKeep()) {
+		if r.windows.Frozen().Overlaps(window) || window.Max < cutoffAt(keepOf(v.Table(r.Source).Retention), now) {
 			around = spans.Hull(around, window)
 		}
 	}
