@@ -178,6 +178,7 @@ Each file in [testers/](testers) is what one model found in an area that it had 
 - [Rollups and merges](testers/rollups.md): Are their answers right on data that nobody tuned for?
 - [Deletes](testers/deletes.md): Does a delete take what the manual says, and nothing else?
 - [The promises and the fence](testers/promises-and-fence.md): Do they hold under faults on real processes?
+- [The promises, with the undo window and a standby](testers/promises.md): Does an independent record of a whole cluster bear them out?
 - [The lead and large expiries](testers/lead-and-expiries.md): Does the lead move only for a fault of its own, and does an expiry survive a kill?
 - [The standby](testers/standby.md): Does a promotion at any instant keep all that it says it keeps?
 - [Queries, exports and readers](testers/exports.md): Does a cache go stale, or an export lose rows in silence?
