@@ -34,7 +34,7 @@ type Tier struct {
 	Surplus []model.Span
 	// SurplusOf is as in a model.Coverage.
 	SurplusOf []map[string]string
-	// Outdated is as in a model.Coverage.
+	// Outdated holds the parts of its outdated windows in which the named table is a raw one whose points have expired.
 	Outdated []model.Span
 	// Lacking holds windows that are known to lack something that the query needs, and Cause says what.
 	Lacking []model.Span
@@ -57,9 +57,9 @@ func Tiers(records []Record) []Tier {
 		}
 		unrelated := links[r.Table].unrelated(named, r)
 		t := Tier{Table: r.Table, Grain: r.Grain, Whole: spansOf(r.Whole).minus(unrelated), Sole: spansOf(r.Frozen).intersect(r.Rows).minus(unrelated)}
-		t.Outdated = spansOf(r.Outdated).minus(unrelated)
 		if named.Source == "" {
 			t.Surplus, t.SurplusOf = r.Surplus, r.SurplusOf
+			t.Outdated = spansOf(r.Outdated).intersect(named.Expired).minus(unrelated)
 		}
 		tiers = append(tiers, t)
 	}
