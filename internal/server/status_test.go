@@ -127,6 +127,7 @@ func TestTheAlertsUseMetricsThatExist(t *testing.T) {
 }
 
 func TestPromtoolAcceptsTheMetricsAndTheAlerts(t *testing.T) {
+	need.Long(t)
 	need.Program(t, "promtool")
 	r := startWithEveryMetric(t, `wind "north"`)
 	lint := exec.Command("promtool", "check", "metrics")
