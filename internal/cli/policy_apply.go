@@ -46,6 +46,9 @@ func (c *policyApply) Run(ctx context.Context, s *session) error {
 	if err != nil {
 		return unchanged(err)
 	}
+	if err := checkAgainstCluster(ctx, s, listed, file); err != nil {
+		return unchanged(fmt.Errorf("%s: %w", c.File, err))
+	}
 	edits, unlisted := diffPolicies(listed, file)
 	steps := make([]applied, len(edits))
 	for i, edit := range edits {
@@ -69,7 +72,10 @@ func (c *policyApply) Run(ctx context.Context, s *session) error {
 			return unchanged(err)
 		}
 	}
-	return c.carryOut(ctx, s, out, steps)
+	if err := c.carryOut(ctx, s, out, steps); err != nil {
+		return err
+	}
+	return checkNoneBegan(ctx, s, steps)
 }
 
 func (c *policyApply) read(input io.Reader) (policyFile, error) {
@@ -93,9 +99,12 @@ func (c *policyApply) warning(steps []applied) string {
 		}
 	}
 	warnIf(func(a applied) bool { return a.impact.GetLarge() }, "That is a large change.")
-	warnIf(func(a applied) bool { return a.phase == clearingRollups }, "A rollup that is cleared counts no more points, and they expire without it.")
+	warnIf(func(a applied) bool { return a.wanted == nil && a.old.GetInto() != "" }, "A rollup that is cleared counts no more points, and they expire without it.")
 	warnIf(func(a applied) bool { return a.phase == settingRollups && a.forgotten() != nil },
 		"A rollup stops keeping an integral, states or percentiles, which nothing can recover once the points have expired.")
+	warnIf(func(a applied) bool { return a.shortens() && strings.Contains(a.table, wildcard) },
+		"New tables get a shorter retention from a pattern, and no undo takes that from them.")
+	warnIf(func(a applied) bool { return a.phase == clearingPatterns }, "The new tables of a pattern that has no policy left get those of any shorter one.")
 	if c.Erase {
 		warnings = append(warnings, "Its retentions and clearings are final at once, and cannot be undone.")
 	}
@@ -139,7 +148,7 @@ func eachStep(steps []applied, do func(*applied) error) error {
 
 // rehearse measures what a retention would take.
 func (a *applied) rehearse(ctx context.Context, s *session) error {
-	if a.phase != keepingLess {
+	if !a.shortens() {
 		return nil
 	}
 	answer, err := call(ctx, s, s.Maintenance.SetRetention, &api.SetRetentionRequest{Table: a.table, Keep: a.wanted.Keep, DryRun: true})

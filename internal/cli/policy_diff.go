@@ -22,12 +22,15 @@ const (
 	settingRollups
 	clearingRollups
 	keepingLess
+	// The last two are in the order of orderPatterns.
+	retainingPatterns
+	clearingPatterns
 )
 
 // policyEdit is one order that brings a table nearer to the file.
 type policyEdit struct {
 	phase phase
-	// height orders the rollups, each after the one that fills its source.
+	// height orders the rollups, each after the one that fills its source, and the patterns.
 	height int
 	table  string
 	// Of these three, old is nil for a new policy or a stripe, and wanted for a stripe or a policy to clear.
@@ -50,7 +53,11 @@ func diffPolicies(listed *api.ListPoliciesResponse, file policyFile) (edits []po
 		}
 	}
 	for _, t := range file.Tables {
-		edits = append(edits, diffTable(t, standing[t.Name], heightOf(t.Name, sources))...)
+		own := diffTable(t, standing[t.Name], heightOf(t.Name, sources))
+		if t.isPattern() && sources[t.Name] == "" {
+			orderPatterns(own)
+		}
+		edits = append(edits, own...)
 		if t.Stripe != "" && t.Stripe != stripes[t.Name] {
 			edits = append(edits, policyEdit{phase: keepingMore, table: t.Name, stripe: t.Stripe})
 		}
@@ -141,6 +148,8 @@ func without(details, others *api.Details) *api.Details {
 	}
 	return left
 }
+
+func (e policyEdit) shortens() bool { return e.phase == keepingLess || e.phase == retainingPatterns }
 
 // forgotten returns the details that a rollup is to stop keeping, or nil.
 func (e policyEdit) forgotten() *api.Details {

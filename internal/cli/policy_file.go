@@ -25,7 +25,9 @@ type policyFile struct {
 }
 
 type fileTable struct {
-	Name      string       `json:"name" yaml:"name"`
+	Name string `json:"name" yaml:"name"`
+	// Pattern is false for one table whose name ends like a pattern's. It is nil otherwise.
+	Pattern   *bool        `json:"pattern,omitempty" yaml:"pattern,omitempty"`
 	Retention *fileSpan    `json:"retention,omitempty" yaml:"retention,omitempty"`
 	Stripe    string       `json:"stripe,omitempty" yaml:"stripe,omitempty"`
 	Rollups   []fileRollup `json:"rollups,omitempty" yaml:"rollups,omitempty"`
@@ -82,7 +84,7 @@ func readPolicyFile(text io.Reader) (file policyFile, _ error) {
 var yamlWords = strings.NewReplacer(
 	"yaml: unmarshal errors:\n  ", "", "yaml: ", "", "\n  ", "; ",
 	"in type cli.policyFile", "here: the only key is tables",
-	"in type cli.fileTable", "in a table, which has name, retention, stripe and rollups",
+	"in type cli.fileTable", "in a table, which has name, pattern, retention, stripe and rollups",
 	"in type cli.fileRollup", "in a rollup, which has into, window, delay, from, spec, integral, states and percentiles",
 	"into []string", "here: put the fields in brackets, as in [power]",
 	"into cli.policyFile", "here: the file begins with tables:",
@@ -145,6 +147,9 @@ func policyFileOf(listed *api.ListPoliciesResponse) policyFile {
 		} else {
 			t.Rollups = append(t.Rollups, fileRollupOf(p))
 		}
+		if !p.Pattern && strings.HasSuffix(p.Table, wildcard) {
+			t.Pattern = new(false)
+		}
 		tables[p.Table] = t
 	}
 	for _, stripe := range listed.Stripes {
@@ -173,14 +178,20 @@ func fileRollupOf(p *api.Policy) fileRollup {
 type policyExport struct{}
 
 func (policyExport) Run(ctx context.Context, s *session) error {
+	// The tables come first, or one that began between the two calls would seem to have no policy.
+	withRows, _, err := s.ListTables(ctx, model.Freshness{})
+	if err != nil {
+		return explain(err)
+	}
 	listed, err := call(ctx, s, s.Maintenance.ListPolicies, &api.ListPoliciesRequest{})
 	if err != nil {
 		return err
 	}
+	file := policyFileOf(listed).withExceptions(withRows)
 	if s.JSON { // which is YAML too
-		return json.NewEncoder(s.Out).Encode(policyFileOf(listed))
+		return json.NewEncoder(s.Out).Encode(file)
 	}
-	return policyFileOf(listed).write(s.Out)
+	return file.write(s.Out)
 }
 
 func (f policyFile) write(out io.Writer) error {

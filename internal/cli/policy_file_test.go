@@ -16,7 +16,10 @@ import (
 func listingOf(file policyFile) *api.ListPoliciesResponse {
 	listed := &api.ListPoliciesResponse{}
 	for _, t := range file.Tables {
-		listed.Policies = append(listed.Policies, t.policies()...)
+		for _, p := range t.policies() {
+			p.Pattern = t.isPattern()
+			listed.Policies = append(listed.Policies, p)
+		}
 		if t.Stripe != "" {
 			listed.Stripes = append(listed.Stripes, &api.Stripe{Table: t.Name, Tag: t.Stripe})
 		}
