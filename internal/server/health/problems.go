@@ -63,6 +63,7 @@ const (
 	clockBehind      = "clock_behind"
 	mergesRefused    = "merges_refused"
 	manyTables       = "many_tables"
+	patternMissed    = "pattern_missed"
 	mixedTable       = "mixed_table"
 	clockWrong       = "clock_wrong"
 	settingsDiffer   = "settings_differ"
@@ -72,7 +73,7 @@ const (
 
 var problemKinds = []string{
 	noLeader, noLedger, notReady, stale, writerDown, writerStalled, linkDown, writersSick, zoneCritical, bucketDown, bucketFails, bucketThrottled, bucketQuota, archiveBehind, writesRefused, standbyBehind, readersLost, compactorsLost, mergesBehind, memoryShort, overloaded,
-	halted, maintenanceStuck, policyLate, jobParked, deleteLate, collectionLate, sweepHeld, mixedTable, mergesRefused, manyTables, clockBehind, clockWrong, settingsDiffer, badCredentials, unfinished,
+	halted, maintenanceStuck, policyLate, jobParked, deleteLate, collectionLate, sweepHeld, mixedTable, mergesRefused, manyTables, patternMissed, clockBehind, clockWrong, settingsDiffer, badCredentials, unfinished,
 }
 
 type problems []*api.Problem
@@ -102,7 +103,7 @@ func (p *problems) add(kind, format string, args ...any) {
 }
 
 func (m *Monitor) withProblems(status *api.GetStatusResponse) *api.GetStatusResponse {
-	status.Problems = append(ProblemsOf(status), m.credentialProblems(status.Time.AsTime())...)
+	status.Problems = slices.Concat(ProblemsOf(status), status.Problems, m.credentialProblems(status.Time.AsTime()))
 	status.Problems = append(status.Problems, m.quotaProblems()...)
 	(*problems)(&status.Problems).inRefusals(status.Name, m.intake.Refusals(status.Time.AsTime()))
 	if view := m.node.Replica().View(); view != nil {

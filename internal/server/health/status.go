@@ -66,6 +66,7 @@ func (m *Monitor) Status() *api.GetStatusResponse {
 		look := m.node.Cached(view)
 		tables := m.surveyor.survey(look, now)
 		status.Policies, status.PolicyCount, status.Work = tables.policies, uint64(tables.policyCount), JobsOf(look, tables.deletes, "", now)
+		status.Problems = passedOverProblems(tables.passedOver)
 		status.Runs = RunsOf(view, &api.ListRunsRequest{Latest: StatusRuns})
 	}
 	return status

@@ -25,12 +25,13 @@ type survey struct {
 	policies    []*api.Policy
 	policyCount int
 	deletes     []*api.Job
+	passedOver  []string
 }
 
 func surveyOf(look service.Look, now time.Time) survey {
 	view, _ := look()
 	policies := PoliciesOf(look, view.Jobs().SortedTables(), now)
-	s := survey{policies, len(policies), PendingDeletes(view.Jobs(), now)}
+	s := survey{policies, len(policies), PendingDeletes(view.Jobs(), now), passedOver(view.Jobs())}
 	if len(policies) > statusPolicies {
 		slices.SortFunc(policies, func(a, b *api.Policy) int {
 			return cmp.Or(cmp.Compare(b.Late.AsDuration(), a.Late.AsDuration()), cmp.Compare(one(b.Paused), one(a.Paused)), cmp.Compare(a.Index, b.Index))

@@ -3603,7 +3603,9 @@ type TableRecord struct {
 	// Where reads hide rows that are past its retention, and that an undo may need.
 	Veiled []*Stretch `protobuf:"bytes,491,rep,name=veiled,proto3" json:"veiled,omitempty"`
 	// When an order last became final that may have held back its retention.
-	Released      int64 `protobuf:"varint,492,opt,name=released,proto3" json:"released,omitempty"`
+	Released int64 `protobuf:"varint,492,opt,name=released,proto3" json:"released,omitempty"`
+	// The table began under a pattern that could not give it its policies.
+	PassedOver    bool `protobuf:"varint,493,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3832,6 +3834,13 @@ func (x *TableRecord) GetReleased() int64 {
 		return x.Released
 	}
 	return 0
+}
+
+func (x *TableRecord) GetPassedOver() bool {
+	if x != nil {
+		return x.PassedOver
+	}
+	return false
 }
 
 // TableSchema is a model.Schema.
@@ -6697,7 +6706,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\r_table_chunks\"A\n" +
 	"\n" +
 	"TableChunk\x123\n" +
-	"\x06tables\x18\x01 \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06tables\"\x9c\t\n" +
+	"\x06tables\x18\x01 \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06tables\"\xbe\t\n" +
 	"\vTableRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
 	"\tretention\x18\x02 \x01(\v2\x16.keelson.log.v1.PolicyR\tretention\x123\n" +
@@ -6727,7 +6736,9 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\tvouchable\x18\xdc\x03 \x03(\v2\x17.keelson.log.v1.StretchR\tvouchable\x12\x17\n" +
 	"\x06guards\x18\xea\x03 \x03(\x04R\x06guards\x120\n" +
 	"\x06veiled\x18\xeb\x03 \x03(\v2\x17.keelson.log.v1.StretchR\x06veiled\x12\x1b\n" +
-	"\breleased\x18\xec\x03 \x01(\x03R\breleased\"\xd4\x01\n" +
+	"\breleased\x18\xec\x03 \x01(\x03R\breleased\x12 \n" +
+	"\vpassed_over\x18\xed\x03 \x01(\bR\n" +
+	"passedOver\"\xd4\x01\n" +
 	"\vTableSchema\x12\x18\n" +
 	"\acolumns\x18\x01 \x01(\fR\acolumns\x126\n" +
 	"\vundescribed\x18\x02 \x01(\v2\x14.keelson.log.v1.SpanR\vundescribed\x12%\n" +

@@ -134,7 +134,7 @@ func (v *View) plan(order *logpb.Order, files jobs.Lister, clock jobs.Clock) (pl
 	case *logpb.Order_Set:
 		return v.planSet(order, action.Set, files)
 	case *logpb.Order_Clear:
-		return v.planChange(order, action.Clear, func(*logpb.Policy) *logpb.Policy { return nil })
+		return v.planClear(order, action.Clear)
 	case *logpb.Order_Pause:
 		return v.planChange(order, action.Pause, func(p *logpb.Policy) *logpb.Policy { return paused(p, true) })
 	case *logpb.Order_Resume:

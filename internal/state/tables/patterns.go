@@ -63,21 +63,39 @@ func (t *Table) isUnused() bool {
 		len(t.Targets)+len(t.Deletes)+len(t.guards)+len(t.announced) == 0
 }
 
-// patternFor returns the longest pattern that a new table matches, or nil.
-func (v *View) patternFor(table string, files jobs.Lister) *Table {
-	if !v.Table(table).isUnused() {
-		return nil
-	}
+func (v *View) hasPolicy(t *Table) bool {
+	return t.Retention != nil || t.Rollup != nil || len(v.standingRollups(t.Name)) > 0
+}
+
+// longestPattern returns nil if a name matches none.
+func (v *View) longestPattern(table string) *Table {
 	for length := len(table); length >= 0; length-- {
 		if pattern := v.Table(table[:length] + Wildcard); pattern.Rollup == nil && v.isPattern(pattern) {
-			if hasFiles(files, table, model.AllTime()) {
-				return nil
-			}
 			return pattern
 		}
 	}
 	return nil
 }
+
+// patternFor returns the longest pattern that a new table matches, or nil.
+func (v *View) patternFor(table string, files jobs.Lister) *Table {
+	if !v.Table(table).isUnused() {
+		return nil
+	}
+	if pattern := v.longestPattern(table); pattern != nil && !hasFiles(files, table, model.AllTime()) {
+		return pattern
+	}
+	return nil
+}
+
+// beginsAgain reports whether a table with no row and no policy matches a pattern, as one does that is written after its drop.
+func (v *View) beginsAgain(table string, files jobs.Lister) bool {
+	t := v.Table(table)
+	return t != blank && t.Schema == nil && !t.passedOver && !v.hasPolicy(t) && v.longestPattern(table) != nil && !v.IsOccupied(files, table)
+}
+
+// PassedOver reports whether a table began under a pattern that could not give it its policies, and nobody has seen to it since.
+func (v *View) PassedOver(t *Table) bool { return t.passedOver && !v.hasPolicy(t) }
 
 // firstCutoff is the cutoff that a new table would get with its first rows.
 func (v *View) firstCutoff(table string, files jobs.Lister, now int64) int64 {
@@ -87,15 +105,21 @@ func (v *View) firstCutoff(table string, files jobs.Lister, now int64) int64 {
 	return math.MinInt64
 }
 
-// Heir is a new table, and its pattern.
+// Heir is a new table, and its pattern. That is empty if the table is not unused, and so can take nothing from it.
 type Heir struct{ table, pattern string }
 
 // Heirs returns the new tables among some files that are about to be added. It refuses a file that would expire on arrival.
 // An adopted file makes no heir: its rows existed before, so nothing may shorten their life unasked.
 func (v *View) Heirs(add []model.File, env jobs.Env) (heirs []Heir, _ error) {
 	for table, files := range byTable(add) {
+		if slices.ContainsFunc(files, func(f model.File) bool { return model.IsAlias(f.Key) || f.Shard == model.RollupShard }) {
+			continue
+		}
 		pattern := v.patternFor(table, env.Catalog)
-		if pattern == nil || slices.ContainsFunc(files, func(f model.File) bool { return model.IsAlias(f.Key) || f.Shard == model.RollupShard }) {
+		if pattern == nil {
+			if v.beginsAgain(table, env.Catalog) {
+				heirs = append(heirs, Heir{table: table})
+			}
 			continue
 		}
 		for i := range files {
@@ -110,7 +134,7 @@ func (v *View) Heirs(add []model.File, env jobs.Env) (heirs []Heir, _ error) {
 }
 
 // Inherit gives each heir its policies, just before the files are added. An heir gets all of them or none, since a retention
-// without its rollup would lose points. It gets none if a target's name is too long or in use, or there is no room.
+// without its rollup would lose points. It is passed over if a target's name is too long or in use, or there is no room.
 func (s *State) Inherit(heirs []Heir, add []model.File, env jobs.Env) {
 	if len(heirs) == 0 {
 		return
@@ -124,15 +148,23 @@ func (s *State) Inherit(heirs []Heir, add []model.File, env jobs.Env) {
 			!s.Table(target).isUnused() || hasFiles(env.Catalog, target, model.AllTime())
 	}
 	for _, heir := range heirs {
-		rollups, names := slices.Collect(s.fed(heir.pattern)), []string{heir.table}
-		for _, r := range rollups {
-			names = append(names, heir.rename(r.Into))
-		}
-		distinct := len(slices.Compact(slices.Sorted(slices.Values(names)))) == len(names)
-		if distinct && s.Table(heir.table).isUnused() && !slices.ContainsFunc(names[1:], isTaken) && s.checkIngestRoom(names...) == nil {
-			s.copyChain(heir, rollups, env)
+		switch {
+		case heir.pattern != "" && s.hasRoomFor(heir, isTaken):
+			s.copyChain(heir, env)
+		case !s.hasPolicy(s.Table(heir.table)) && s.checkIngestRoom(heir.table) == nil: // A lack of room is reported as such.
+			s.edit(heir.table).passedOver = true
 		}
 	}
+}
+
+// hasRoomFor reports whether every table of an heir's chain can be begun.
+func (v *View) hasRoomFor(heir Heir, isTaken func(target string) bool) bool {
+	names := []string{heir.table}
+	for r := range v.fed(heir.pattern) {
+		names = append(names, heir.rename(r.Into))
+	}
+	distinct := len(slices.Compact(slices.Sorted(slices.Values(names)))) == len(names)
+	return distinct && v.Table(heir.table).isUnused() && !slices.ContainsFunc(names[1:], isTaken) && v.checkIngestRoom(names...) == nil
 }
 
 // rename returns the heir's counterpart of a name in its pattern's chain.
@@ -141,10 +173,10 @@ func (h Heir) rename(name string) string {
 	return strings.Clone(strings.Replace(name, Wildcard, matched, 1)) // The table's name is a slice of the whole change.
 }
 
-// copyChain takes the rollups, each before those that it feeds.
-func (s *State) copyChain(heir Heir, rollups []*Tier, env jobs.Env) {
+// copyChain starts each rollup before those that it feeds.
+func (s *State) copyChain(heir Heir, env jobs.Env) {
 	s.copyOwn(heir, s.Table(heir.pattern), env)
-	for _, r := range rollups {
+	for _, r := range slices.Collect(s.fed(heir.pattern)) {
 		policy := inherited(r.Policy, env)
 		policy.Into = heir.rename(r.Into)
 		s.startRollup(heir.rename(r.Source), policy, env)

@@ -197,6 +197,20 @@ func (s *State) startRollup(table string, policy *logpb.Policy, env jobs.Env) {
 	s.finishErasures(r.Into, env) // The old record may have owed them windows.
 }
 
+// planClear takes the clearing of a retention as the word that the table is to keep all its points, also if a pattern has passed it over.
+func (v *View) planClear(order *logpb.Order, kind jobs.Kind) (plan, error) {
+	t := v.Table(order.Table)
+	if kind != jobs.Retention || !t.passedOver {
+		return v.planChange(order, kind, func(*logpb.Policy) *logpb.Policy { return nil })
+	}
+	return plan{apply: func(s *State, env jobs.Env) {
+		s.jobs.ForgetPolicy(kind, t.Name, "")
+		s.edit(t.Name).passedOver = false
+		s.setRetention(t.Name, nil, env)
+		s.tidy(t.Name, env)
+	}}, checkIfIndex(order, kind, t.Retention)
+}
+
 // planChange pauses, resumes or clears a policy. The function returns nil to clear it.
 func (v *View) planChange(order *logpb.Order, kind jobs.Kind, change func(*logpb.Policy) *logpb.Policy) (plan, error) {
 	table, old := order.Table, v.Table(order.Table).Retention

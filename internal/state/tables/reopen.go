@@ -117,7 +117,7 @@ func (v *View) planDrop(order *logpb.Order) (plan, error) {
 		s.jobs.ForgetPolicy(jobs.Retention, table, "")
 		t := s.edit(table)
 		t.Retention, t.StripeTag, t.Origin, t.TrustsCompactors, t.ForeignSince, t.announced = nil, "", "", false, 0, nil
-		t.rewroteOriginals, t.removals, t.veiled = false, nil, spans.Timeline{}
+		t.rewroteOriginals, t.removals, t.veiled, t.passedOver = false, nil, spans.Timeline{}, false
 		s.setSchema(table, nil)
 		s.forgetUnmerged(table)
 		t.dropped = !s.trusting

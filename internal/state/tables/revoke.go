@@ -402,7 +402,7 @@ func (s *State) revertDrop(record *logpb.Revocable, env jobs.Env) {
 	} else {
 		t.Retention, t.veiled = was.Retention, was.veiled
 	}
-	t.dropped, t.unchecked = was.dropped, was.unchecked
+	t.dropped, t.unchecked, t.passedOver = was.dropped, was.unchecked, was.passedOver
 	t.StripeTag, t.ForeignSince = cmp.Or(t.StripeTag, was.StripeTag), cmp.Or(was.ForeignSince, t.ForeignSince)
 	t.TrustsCompactors = t.TrustsCompactors || was.TrustsCompactors
 	t.rewroteOriginals, t.removals = was.rewroteOriginals, slices.Concat(was.removals, t.removals)

@@ -30,7 +30,7 @@ func (t *Table) proto() *logpb.TableRecord {
 		Targets: t.Targets, StripeTag: t.StripeTag, Origin: t.Origin, Progress: t.progress[:], Gone: t.gone.Proto(), Dropped: t.dropped,
 		Unchecked: t.unchecked.Proto(), Untouched: t.untouched.Proto(), AwaitsTakeBack: t.awaitsTakeBack,
 		RewroteOriginals: t.rewroteOriginals, Removals: t.removals, OldCopy: t.oldCopy, TextsUnknown: t.textsUnknown.Proto(),
-		Guards: t.guards, Veiled: t.veiled.Proto(), Released: t.released, Vouchable: t.vouchable.Proto(),
+		Guards: t.guards, Veiled: t.veiled.Proto(), Released: t.released, Vouchable: t.vouchable.Proto(), PassedOver: t.passedOver,
 	}
 	for _, id := range t.announced {
 		stored.Announced = append(stored.Announced, id[:])
@@ -95,7 +95,7 @@ func (t *Table) load(stored *logpb.TableRecord) {
 	t.untouched.Load(stored.Untouched)
 	t.dropped, t.awaitsTakeBack, t.Switched = stored.Dropped, stored.AwaitsTakeBack, stored.Switched
 	t.rewroteOriginals, t.removals = stored.RewroteOriginals, stored.Removals
-	t.oldCopy = stored.OldCopy
+	t.oldCopy, t.passedOver = stored.OldCopy, stored.PassedOver
 	t.textsUnknown.Load(stored.TextsUnknown)
 	t.vouchable.Load(stored.Vouchable)
 	t.guards, t.released = stored.Guards, stored.Released

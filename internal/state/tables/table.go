@@ -28,6 +28,8 @@ type Table struct {
 	Origin string
 	// Schema is nil until a change has named the columns of a raw table.
 	Schema *model.Schema
+	// passedOver is set if the table began under a pattern that could not give it its policies. See PassedOver.
+	passedOver bool
 	// TrustsCompactors lets a merge land that no writer can check.
 	TrustsCompactors bool
 	// ForeignSince is the index at which the ingest right began the table with a file that the writers cannot read, or zero.
@@ -137,7 +139,7 @@ func (s *State) tidy(name string, env jobs.Env) {
 	if t.Rollup == nil && !unused {
 		return
 	}
-	if (t.Rollup != nil || t.expired.Len() > 0 || t.Schema != nil || t.Switched != 0 || t.rewroteOriginals || t.textsUnknown.Len() > 0) && hasFiles(env.Catalog, name, model.AllTime()) {
+	if (t.Rollup != nil || t.expired.Len() > 0 || t.Schema != nil || t.Switched != 0 || t.rewroteOriginals || t.passedOver || t.textsUnknown.Len() > 0) && hasFiles(env.Catalog, name, model.AllTime()) {
 		return
 	}
 	if s.unlink(name, env); unused {
