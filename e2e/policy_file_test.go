@@ -17,6 +17,7 @@ func TestAPolicyFileIsAppliedBehindTheGuardRailsAndUndone(t *testing.T) {
 	c := cluster{localtest.NewAsShipped(t, local.Config{Writers: 1}), t, nil}
 	c.check(c.Start(c.ctx()))
 	c.writeLines("wind power=1 1767225600000000000")
+	c.writeLines("sun power=1")
 	c.keelson("policy", "rollup", "wind", "--into", "wind_1d", "--window", "1d", "--integral", "power")
 	c.keelson("policy", "retention", "sun", "9d")
 	before, file := c.keelson("policy", "export"), filepath.Join(t.TempDir(), "policies.yaml")

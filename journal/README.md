@@ -182,5 +182,6 @@ Each file in [testers/](testers) is what one model found in an area that it had 
 - [The lead and large expiries](testers/lead-and-expiries.md): Does the lead move only for a fault of its own, and does an expiry survive a kill?
 - [The standby](testers/standby.md): Does a promotion at any instant keep all that it says it keeps?
 - [Queries, exports and readers](testers/exports.md): Does a cache go stale, or an export lose rows in silence?
+- [Policy files, paging and usage](testers/operating.md): Does a file or a pattern expire what it seems to keep?
 - [The undo window](testers/undo.md): Does an undo lose a row, or bring back an erased one?
 - [Scoped tokens, values and specs](testers/scopes.md): Can one farm learn of another, and does a frozen leader set a value?

@@ -17,13 +17,13 @@ func TestHistoriesWithPatterns(t *testing.T) {
 func TestPlantedBugsOfPatternsAreFound(t *testing.T) {
 	for i, p := range []struct{ name, old, replacement string }{
 		{"a table that exists gets a pattern's retention", `t.Origin == "" && t.Schema == nil &&`, `t.Origin == "" &&`},
-		{"a new table gets its retention and no rollup", "s.copyChain(heir, rollups, env)", "s.copyChain(heir, nil, env)"},
+		{"a new table gets its retention and no rollup", "range slices.Collect(s.fed(heir.pattern)) {", "range slices.Collect(s.fed(heir.pattern))[:0] {"},
 		{"the shortest pattern wins", "for length := len(table); length >= 0; length-- {", "for length := range len(table) + 1 {"},
 	} {
 		t.Run(p.name, func(t *testing.T) {
 			patched, file := patch.New(t), filepath.Join("..", "..", "state", "tables", "patterns.go")
 			if patched.Replace(file, p.old, p.replacement); i == 0 { // Two checks each prevent that.
-				patched.Replace(file, "\t\t\tif hasFiles(files, table, model.AllTime()) {", "\t\t\tif false {")
+				patched.Replace(file, "pattern != nil && !hasFiles(files, table, model.AllTime()) {", "pattern != nil {")
 			}
 			need.Long(t)
 			if i > 0 && !*everyPlant {
