@@ -1,10 +1,12 @@
 package fleet
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
@@ -77,6 +79,19 @@ func TestAReaderThatIsReplacedAtOnceIsNotLost(t *testing.T) {
 	if len(w.members.Lost) > 0 {
 		t.Error("it counts as lost, though another has joined since it fell silent")
 	}
+}
+
+func TestAReaderThatIsReplacedAtOnceIsNotLostThoughTheLeaderRestarts(t *testing.T) {
+	w := watchAReader(t)
+	w.pass(5*time.Second, time.Hour, replacement)
+	w.Fleet = New(w.now)
+	w.pass(expireAfter, expireAfter/2, replacement)
+	w.pass(expireAfter, time.Hour, replacement)
+	var wrong error
+	if len(w.members.Lost) > 0 {
+		wrong = errors.New("it counts as lost, though another has joined since it fell silent")
+	}
+	known.Bug(t, wrong)
 }
 
 func TestAJoinMakesUpForOneLossOfItsRoleBeforeIt(t *testing.T) {
