@@ -35,4 +35,4 @@ On four shared cores:
 | The first commit of a table that gets two rollups (`BenchmarkANewTableBesideOthers`) | 0.14 ms | 0.08 ms |
 | Writing the file, reading it and comparing it (`BenchmarkExportReadAndDiff`) | 1 ms | 9.9 s |
 
-A first `apply` of 100,000 retentions to three writers took about five minutes on those cores, and slowed to 200 orders a second. Each order that can be undone copies the list of all such orders. An export of them took 2.7 s and 650 MB.
+A first `apply` of 100,000 retentions to three writers took about five minutes on those cores, and slowed to 200 orders a second. Each order that could be undone then copied the list of all such orders, which [it no longer does](testers/operating.md). An export of them took 2.7 s and 650 MB.

@@ -14,6 +14,6 @@
 
 - A writer that had restarted had no report of those that died earlier. It now reports them silent since it first missed them (`TestAWriterThatHasRestartedReportsADeadReaderSilent`).
 - The same tester found the reverse. A join cancelled only a loss that was already recorded, which takes 30 s, so a quicker replacement under a new name cancelled nothing.
-  Each writer now pairs a silent member with one later join of its role, and the leader records no loss for it (`TestAReaderThatIsReplacedAtOnceIsNotLost`). A leader that has restarted in those 30 s has not seen the join, and still records one.
+  Each writer now pairs a silent member with one later join of its role, and the leader records no loss for it (`TestAReaderThatIsReplacedAtOnceIsNotLost`). A leader that has restarted in those 30 s has not seen the join, and still records one (`TestAReaderThatIsReplacedAtOnceIsNotLostThoughTheLeaderRestarts`, which is expected to fail).
 
 **Test.** `TestADeadReaderIsReportedSilentForAsLongAsItIsAMember`.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
@@ -29,6 +30,29 @@ func liveBytes() float64 {
 	runtime.GC()
 	runtime.ReadMemStats(&stats)
 	return float64(stats.HeapAlloc)
+}
+
+func TestAnOrderCostsNoMoreBesideManyThatCanBeUndone(t *testing.T) {
+	need.Long(t)
+	p, made := newPlanner(t), 0
+	p.UndoWindow = 1000 * day
+	p.Pass(time.Second)
+	bytesEach := func(orders int) uint64 {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		for range orders {
+			made++
+			p.mistake(&logpb.Order{Table: fmt.Sprint("table-", made), Action: &logpb.Order_Set{Set: keeping(day)}})
+		}
+		runtime.ReadMemStats(&after)
+		return (after.TotalAlloc - before.TotalAlloc) / uint64(orders)
+	}
+	few := bytesEach(2000)
+	bytesEach(50_000)
+	many := bytesEach(2000)
+	if many > 3*few {
+		t.Errorf("an order allocates %d bytes beside %d others, and %d beside few", many, len(p.jobs().Revocables()), few)
+	}
 }
 
 // BenchmarkHiddenDeletes measures what every node does, with no hidden deletes and with 10,000 on each of ten tables.
