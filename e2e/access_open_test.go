@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
@@ -25,6 +26,18 @@ func taken(refusal error) error {
 		return errors.New("the token was taken")
 	}
 	return nil
+}
+
+func TestAReaderCannotWriteWithATokenThatItWasShown(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1, TLS: true})
+	token := c.issue("token", "gateway", "--right", "ingest")
+	reader, err := client.New(client.Config{URLs: []string{c.leader().URL()}, Credentials: c.Credentials("reader"), Token: token})
+	c.check(err)
+	defer reader.Close()
+	_, err = reader.Commit(c.ctx(), adding(foreignFile("wind", time.Now())))
+	known.Needs(t, known.TokensAreTheirHolders, taken(err))
 }
 
 func TestAReaderCannotAdministerWithATokenThatItWasShown(t *testing.T) {

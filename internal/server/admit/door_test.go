@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/budget"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/server/servertest"
 )
@@ -132,6 +133,23 @@ func TestAProbeOverHTTP2IsAnsweredThoughOthersRefusalsWait(t *testing.T) {
 		r.check(probe())
 		r.expect(prober, healthCheck, http.StatusOK)
 	}
+}
+
+func TestAProbeIsAnsweredOnAConnectionThatAFloodShares(t *testing.T) {
+	t.Parallel()
+	r := start(t)
+	_, probe := r.prober()
+	r.check(probe())
+	r.await("the first probe has left the door", func() bool { return r.door.waiting.Load() == 0 })
+	r.door.waiting.Add(maxWaiting)
+	for v := range r.door.lobby.visitors.Range {
+		v.(*visitor).addOwnWaiting(maxOwnWaiting)
+	}
+	err := probe()
+	if err != nil && !strings.Contains(err.Error(), "INTERNAL_ERROR") {
+		t.Fatal(err)
+	}
+	known.Needs(t, known.TokensAreTheirHolders, err)
 }
 
 func TestARequestThatWaitsAtAFullDoorIsChargedToItsConnection(t *testing.T) {

@@ -341,6 +341,29 @@ func TestANewConnectionDoesNotWaitBehindThoseWhoseStreamsWereRefused(t *testing.
 	})
 }
 
+// None of the flood's connections has had a stream refused yet.
+func TestANewConnectionDoesNotWaitBehindAFloodOfNewOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const flood = 300
+		l := newLobby(budget.New(budget.Config{}))
+		for range flood {
+			v := l.enter(&from{})
+			go func() { _, _ = v.Read(make([]byte, probeBytes+1)) }() // It cannot fail.
+			synctest.Wait()
+		}
+		began := time.Now()
+		if _, err := l.enter(&from{}).Read(make([]byte, probeBytes+1)); err != nil {
+			t.Fatal(err)
+		}
+		var wrong error
+		if waited := time.Since(began); waited > longestTurn {
+			wrong = fmt.Errorf("it was read after %v", waited)
+		}
+		known.Needs(t, known.TokensAreTheirHolders, wrong)
+		time.Sleep(flood * longestTurn)
+	})
+}
+
 func TestAFloodOfAnAdmittedCallerIsBoundedLikeAStrangers(t *testing.T) {
 	for name, become := range map[string]func(*visitor){
 		"between requests": func(v *visitor) { v.admit()() },
