@@ -160,6 +160,9 @@ func (v *View) veilCoverage(t *Table, span model.Span, coverage model.Coverage) 
 			coverage.Frozen = joined(coverage.Frozen, slices.Values([]model.Span{r.align(veiled)}))
 			coverage.Outdated = joined(coverage.Outdated, slices.Values(v.outdated(t, r.align(veiled))))
 		}
+		if missed := v.missedWhileCleared(r, r.align(span)); len(missed) > 0 {
+			coverage.Surplus, coverage.SurplusOf = joined(coverage.Surplus, slices.Values(missed)), nil
+		}
 	}
 	return coverage
 }
@@ -176,6 +179,22 @@ func (v *View) outdated(t *Table, span model.Span) []model.Span {
 		}
 	}
 	return slices.Collect(due.Spans(span))
+}
+
+// missedWhileCleared returns the windows of a span that stem from a cleared rollup which has missed a change of veiled rows.
+// They may count points that were overwritten, and freeze records that once those rows are gone.
+func (v *View) missedWhileCleared(r *Tier, span model.Span) (missed []model.Span) {
+	for below := range v.chain(r.Into) {
+		if !below.Cleared {
+			continue
+		}
+		for veiled := range v.Table(below.Source).veiled.Spans(span) {
+			for due := range below.windows.Dirty().Spans(veiled) {
+				missed = append(missed, r.align(due))
+			}
+		}
+	}
+	return missed
 }
 
 // joined returns the union of some spans, in order.
