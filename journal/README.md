@@ -184,5 +184,6 @@ Each file in [testers/](testers) is what one model found in an area that it had 
 - [The standby](testers/standby.md): Does a promotion at any instant keep all that it says it keeps?
 - [Queries, exports and readers](testers/exports.md): Does a cache go stale, or an export lose rows in silence?
 - [Policy files, paging and usage](testers/operating.md): Does a file or a pattern expire what it seems to keep?
+- [Details and late points](testers/details-and-additions.md): Is an answer the same once its points have gone, and does a late point count once?
 - [The undo window](testers/undo.md): Does an undo lose a row, or bring back an erased one?
 - [Scoped tokens, values and specs](testers/scopes.md): Can one farm learn of another, and does a frozen leader set a value?
