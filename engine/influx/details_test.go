@@ -206,3 +206,23 @@ func TestDetailsAtTheirEdges(t *testing.T) {
 		c.answers(statement, want)
 	}
 }
+
+func TestAnUndoBringsBackTheDetailsThatWereForgotten(t *testing.T) {
+	t.Parallel()
+	c, integral := startClusterThatUndoes(t), &api.Details{Integral: []string{"v"}}
+	c.write("m v=1 0", "m v=1 20000")
+	check(t, c.setDetails("m", "m_1h", time.Hour, integral, nil))
+	c.rollUp("m_1h", "m_6h", 6*time.Hour)
+	forgot, err := c.Maintenance.SetRollup(t.Context(), connect.NewRequest(&api.SetRollupRequest{
+		Id: model.NewID().String(), Table: "m", Into: "m_1h", Window: durationpb.New(time.Hour), Forget: integral,
+	}))
+	check(t, err)
+	c.write("m v=3 10000")
+	c.awaitWhole("m_6h", hour(6))
+
+	_, err = c.Maintenance.Undo(t.Context(), connect.NewRequest(&api.UndoRequest{Id: model.NewID().String(), Indexes: []uint64{forgot.Msg.Index}}))
+	check(t, err)
+	c.expire("m", hour(50), hour(6))
+	c.expire("m_1h", hour(50), hour(6))
+	c.answers("SELECT integral(v) FROM m", "m [0 40]")
+}

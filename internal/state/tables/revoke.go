@@ -372,7 +372,11 @@ func (s *State) revert(record *logpb.Revocable, env jobs.Env) {
 func (s *State) revertRollup(record *logpb.Revocable, env jobs.Env) {
 	s.jobs.ForgetPolicy(jobs.Rollup, record.Table, record.Into)
 	if r := s.edit(record.Into).Rollup; record.Policy != nil {
+		keepsMore := hasMore(record.Policy.Details, r.Details)
 		r.Policy, r.Cleared = record.Policy, record.Cleared
+		if keepsMore && !r.Cleared { // Windows may have been made without those details meanwhile.
+			s.makeAgain(r, env)
+		}
 		return
 	}
 	s.detach(s.Table(record.Into).Rollup)
