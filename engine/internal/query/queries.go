@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -64,6 +65,8 @@ type Service struct {
 	reads share
 	// streams counts the answers of any length that run or wait, and streamMemory what those that run are expected to take.
 	streams, streamMemory share
+	// encoding is the memory that the streams hold.
+	encoding atomic.Int64
 	// small is the memory of a small query. large, if set, takes the place of a large one's share.
 	small, large int64
 	habits       habits
@@ -181,7 +184,7 @@ func (s *Snapshot) readTable(ctx context.Context, table string, selection readin
 func (s *Snapshot) read(ctx context.Context, l listed, answer answerer) error {
 	err := s.reserveAndAnswer(ctx, l, answer)
 	if errors.Is(err, model.ErrTooLarge) {
-		size := s.service.memory.Size()
+		size := s.service.memoryForReads()
 		l.memory, l.large = cmp.Or(s.service.large, max(size/5, min(size/2, ampleQueryBytes))), true
 		err = s.reserveAndAnswer(ctx, l, answer)
 	}
@@ -195,7 +198,7 @@ func (s *Snapshot) read(ctx context.Context, l listed, answer answerer) error {
 }
 
 func (s *Service) reader(objects model.Objects) reading.Reader {
-	return reading.NewReader(s.catalog.Resources(), model.QueryWork, objects, min(queryAheadBytes, s.memory.Size()/4))
+	return reading.NewReader(s.catalog.Resources(), model.QueryWork, objects, min(queryAheadBytes, s.memoryForReads()/4))
 }
 
 func (s *Snapshot) reserveAndAnswer(ctx context.Context, l listed, answer answerer) error {

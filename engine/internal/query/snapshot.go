@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/cores"
@@ -28,6 +29,9 @@ type Snapshot struct {
 	turn    share
 	stored  int64
 	endTurn func()
+
+	// streams is set once it has begun a stream.
+	streams atomic.Bool
 
 	mu sync.Mutex
 	// kept counts the memory that the request holds until it ends.
@@ -122,17 +126,26 @@ func (s *Snapshot) Grow(bytes int64) error {
 }
 
 // reserve waits for the memory of a read. If the request's own answer is in the way, only a shorter one can help.
+// A stream can go on in shorter parts, so it is told that at once.
 func (s *Snapshot) reserve(waiting context.Context, bytes int64) (model.Reservation, error) {
-	held, err := s.service.memory.Reserve(waiting, "", bytes)
-	if !errors.Is(err, cores.ErrBusy) {
-		return held, err
+	const moment = 10 * time.Millisecond
+	if s.streams.Load() && s.isInItsOwnWay(bytes) {
+		brief, cancel := cores.Patience(waiting, moment)
+		defer cancel()
+		waiting = brief
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if own := s.kept.held.Bytes(); own > 0 && own+bytes > s.service.memory.Size() {
+	held, err := s.service.memory.Reserve(waiting, "", bytes)
+	if errors.Is(err, cores.ErrBusy) && s.isInItsOwnWay(bytes) {
 		return nil, errNoRoom
 	}
-	return nil, err
+	return held, err
+}
+
+func (s *Snapshot) isInItsOwnWay(bytes int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	own := s.kept.held.Bytes()
+	return own > 0 && own+bytes > s.service.memoryForReads()
 }
 
 // Label returns the label of an answer that is given now. The time spent reading adds to its staleness,

@@ -34,9 +34,19 @@ func (s *Snapshot) BeginStream(ctx context.Context, bytes int64) (reserved int64
 		streams.Release(1)
 		return 0, nil, err
 	}
-	return held.Bytes(), func() {
+	reserved = held.Bytes()
+	s.streams.Store(true)
+	s.service.encoding.Add(reserved)
+	return reserved, func() {
+		s.service.encoding.Add(-reserved)
 		held.Release()
 		leave()
 		streams.Release(1)
 	}, nil
+}
+
+// memoryForReads is what the streams leave of the queries' memory. A read that asked for more would wait for a stream to end, even for its own.
+func (s *Service) memoryForReads() int64 {
+	size := s.memory.Size()
+	return max(size-s.encoding.Load(), size/2)
 }

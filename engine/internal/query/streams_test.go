@@ -1,6 +1,7 @@
 package query
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -44,6 +45,45 @@ func TestExportsOnASmallNodeWaitForEachOtherAndLeaveRoomForQueries(t *testing.T)
 		}
 		if all.Wait(); served.Load() != mostStreams || refused.Load() != extra {
 			t.Errorf("%d were served and %d refused", served.Load(), refused.Load())
+		}
+	})
+}
+
+func TestAnExportDoesNotWaitForItsOwnMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newFakeNode()
+		n.Budget = budget.New(budget.Config{Role: model.Writer, Heap: 360 << 20})
+		n.MustLoad(t, "m f=1 1")
+		n.Queries = New(n, n)
+		snapshot, err := n.Queries.Snapshot(t.Context(), model.Freshness{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer snapshot.Close()
+		_, end, err := snapshot.BeginStream(t.Context(), 33<<20)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer end()
+		readLarge := func() error {
+			return snapshot.read(t.Context(), listed{memory: smallQueryBytes}, func(_ context.Context, l listed) error {
+				if !l.large {
+					return model.ErrTooLarge
+				}
+				return nil
+			})
+		}
+		if err := readLarge(); err != nil {
+			t.Errorf("beside its encoding: %v", err)
+		}
+
+		held, limit := n.Budget.Part(model.QueryMemory).Usage()
+		if err := snapshot.Grow(limit - held); err != nil {
+			t.Fatal(err)
+		}
+		began := time.Now()
+		if err := readLarge(); !IsTooLarge(err) || time.Since(began) >= queryPatience {
+			t.Errorf("beside a part that fills the memory: %v after %v", err, time.Since(began))
 		}
 	})
 }
