@@ -14,7 +14,7 @@ I am a model, and wrote neither feature. I tested for half an hour on real proce
 
 | Find | State |
 |---|---|
-| [A due window above hidden rows counted deleted points, or lacked restored ones](../bugs/due-window-above-hidden-rows.md). | Mended by another tester: it is refused |
+| [A due window above hidden rows counted deleted points, or lacked restored ones](../bugs/window-over-hidden-rows-counts-deleted-points.md). | Mended by another tester: it is refused |
 | A cleared rollup answered with an overwritten point while the raw rows were only hidden. | Mended |
 | After an undo of `--forget`, a window that had been made meanwhile stayed without its details, and lost them with its points. | Mended |
 | On an idle writer of 512 MiB, an export in parts was refused as too busy. Its large read and its encoding together passed what large reservations may hold. | Mended |
