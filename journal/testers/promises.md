@@ -15,8 +15,8 @@ Each new rule caught a fault that was planted in a record.
 
 ## The runs
 
-There were 15, each with 1 to 3 minutes of load. They had ordinary faults, harsh ones, lost zones, changes of the voters and of the credentials, two restores, three promotions, and one roll from b27aac5c.
-All had undos, but for the first. Only one saw additions, 24 of them. No confirmed point or order was lost, apart from what `no_sync` and `--lose-the-rest` give up.
+There were 20, each with 1 to 3 minutes of load. They had ordinary faults, harsh ones, lost zones, changes of the voters and of the credentials, two restores, four promotions, and one roll from b27aac5c.
+All had undos, but for the first. Only two saw additions, 28 in all. No confirmed point or order was lost, apart from what `no_sync` and `--lose-the-rest` give up.
 
 | Find | State |
 |---|---|
@@ -31,6 +31,7 @@ All had undos, but for the first. Only one saw additions, 24 of them. No confirm
 | Flag | Why |
 |---|---|
 | The archive has a hole. | The recorder read the names under `log/tails/` as numbers of segments. Its old rule broke twice on a record in which three writers had left tails, and the mended one held on the same record. |
+| It has a hole during a promotion. | That was the fence which [a promotion puts ahead](../../docs/internals/mirror.md) of a busy chain. It was deleted within a second. |
 | A removed delete is still pending on files. | It was `hidden`. |
 | Raw rows are missing. | The answer's warning stated a later start, and only expired time was left out. |
 | A row past `wholeUntil` lacked points after an undo. | It had yet to be made again, as the manual says. |
@@ -40,5 +41,5 @@ All had undos, but for the first. Only one saw additions, 24 of them. No confirm
 
 - Readers often followed a writer of another zone for some seconds, with no fault. They may have left one that the crowded machine had slowed, but that was not shown.
 - In two runs the standby was 20 to 30 s behind after its mirror had been killed. The status showed that. In one the mirror was copying for most of that time, and in the other the clients' files had no objects.
-- The first nine runs missed the wrong answers. Each chain had several rollups, which mostly turned them into refusals, and no query was aimed at the moment after a delete.
+- The first 13 runs missed the wrong answers. Each chain had several rollups, which mostly turned them into refusals, and no query was aimed at the moment after a delete.
 - It did not try wrong clocks, paged readers, outages of minutes, `percentile`, `duration_in` or Parquet.
