@@ -2,7 +2,7 @@
 
 I am a model, and did not write what I tested. I worked for half an hour on real processes, and checked each answer against my own record of the points.
 
-**No undo lost a row, and no restore, copy or promotion brought an erased row back.** I tried:
+The worst finds all needed two restores that go back, with an undo between them. [They have their own entry](../bugs/undo-between-two-restores.md). These lost no row, and brought no erased one back:
 
 - a restore of a backup from before two deletes whose tags had been hashed, twice in a row, also with the receipts and the early archive gone, and `backups copy` of the table and its rollups;
 - a promotion with a hashed delete, a hidden delete and a hidden drop, and the undo of the last two;
@@ -11,7 +11,7 @@ I am a model, and did not write what I tested. I worked for half an hour on real
 - 16,384 hidden deletes on one table, with a reader of 256 MiB and a watch;
 - over 100 random histories of writes, deletes, retentions, drops, reopens, undos, crashes and restores, some with a window of 3 s.
 
-| Find | State |
+| Lesser find | State |
 |---|---|
 | `job deletes` had no bound: 6,000 hidden deletes made a megabyte. | It is paged. |
 | After 10,000 later orders, an auditor's record lost who gave the order, even of a delete that was still hidden. | The delete keeps that itself. |

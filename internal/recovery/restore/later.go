@@ -28,8 +28,9 @@ type aftermath struct {
 	fork *state.View
 	// orders are all that are known from after the source, oldest first.
 	orders []*logpb.Order
-	// undone holds the indexes of the commands that the undos among them have left out.
-	undone []uint64
+	// undone holds the indexes of the commands that the undos among them have left out, and stillUndone those whose
+	// undo no restore has given up.
+	undone, stillUndone []uint64
 	// reports are those of the restores since the source, newest first.
 	reports []*past.Report
 }
@@ -42,13 +43,17 @@ func (p *aftermath) beyondLatest() []*logpb.Order {
 // dropUndone forgets the later orders that the running cluster has undone, so that none is repeated.
 //
 // A restore may since have gone back to before such an undo, so that the delete stands again in the latest state. It
-// keeps those deletes and returns their indexes, since their rows must not return unnamed.
+// keeps those deletes and returns their indexes, since their rows must not return unnamed. If the operator has then
+// erased one, its undo no longer counts.
 func (p *aftermath) dropUndone() (standing []uint64) {
 	p.undone = leftOutBy(p.orders)
-	stillUndone := leftOutBy(slices.Concat(ordersAfter(p.latest, 0), p.beyondLatest()))
+	p.stillUndone = leftOutBy(slices.Concat(ordersAfter(p.latest, 0), p.beyondLatest()))
 	for _, order := range p.orders {
-		_, deletes := past.DeleteIn(order)
-		if deletes && slices.Contains(p.undone, order.Index) && !slices.Contains(stillUndone, order.Index) && mayHaveObeyed(p.latest, order.Index) {
+		switch _, deletes := past.DeleteIn(order); {
+		case !deletes || !slices.Contains(p.undone, order.Index) || slices.Contains(p.stillUndone, order.Index):
+		case p.isMadeFinal(order.Index):
+			p.undone = slices.DeleteFunc(p.undone, func(index uint64) bool { return index == order.Index })
+		case mayHaveObeyed(p.latest, order.Index):
 			standing = append(standing, order.Index)
 		}
 	}
@@ -56,6 +61,18 @@ func (p *aftermath) dropUndone() (standing []uint64) {
 		return slices.Contains(p.undone, order.Index) && !slices.Contains(standing, order.Index)
 	})
 	return standing
+}
+
+// undoneRepeats returns the first indexes of the deletes whose repeat by an earlier restore the cluster has undone.
+func (p *aftermath) undoneRepeats() (indexes []uint64) {
+	for _, report := range p.reports {
+		for _, d := range report.Deletes {
+			if slices.Contains(p.undone, d.RepeatedAt) && !p.isMadeFinal(d.RepeatedAt) {
+				indexes = append(indexes, d.Index)
+			}
+		}
+	}
+	return indexes
 }
 
 func leftOutBy(orders []*logpb.Order) (indexes []uint64) {
@@ -79,6 +96,7 @@ func (r *Restore) carryOver(ctx context.Context, undo []uint64) error {
 			return err
 		}
 		r.Undone = append(r.Undone, r.past.dropUndone()...)
+		r.Undone = append(r.Undone, r.past.undoneRepeats()...)
 		r.Deletes = slices.Concat(r.Deletes, r.owedDeletes(), r.past.deletes())
 		r.fitToLevel()
 		r.keepUndoWindows()
@@ -99,7 +117,7 @@ func (r *Restore) carryOver(ctx context.Context, undo []uint64) error {
 	for _, order := range ordersAfter(r.past.source, 0) {
 		if slices.Contains(r.Undone, order.Index) {
 			r.AddCaveat("An earlier restore undid the order at index %d. This state has obeyed it.", order.Index)
-		} else if slices.Contains(r.past.undone, order.Index) {
+		} else if r.past.undoCounts(order.Index) {
 			r.AddCaveat("The cluster later undid the order at index %d. This state has obeyed it.%s", order.Index, r.past.adviseOnUndone(order.Index))
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
+	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -20,13 +21,26 @@ func (r *Restore) keepUndoWindows() {
 		id, deletes := ids[order.Index]
 		mayBeRepeated := deletes && !slices.Contains(r.Undone, order.Index)
 		stands := deletes && open[id] || !mayBeRepeated && p.isRevocable(order.Index)
-		if !stands && !order.Undone && !slices.Contains(p.undone, order.Index) {
+		if !stands && !order.Undone && !p.undoCounts(order.Index) {
 			r.Final = append(r.Final, order.Index)
 		}
 	}
 	for i := range r.Deletes {
 		r.Deletes[i].Revocable = open[r.Deletes[i].ParsedID()]
 	}
+}
+
+// undoCounts reports whether the cluster has undone an order of the source, unless a restore has given that undo up and the
+// order has then become final.
+func (p *aftermath) undoCounts(index uint64) bool {
+	if !slices.Contains(p.undone, index) {
+		return false
+	}
+	if slices.Contains(p.stillUndone, index) {
+		return true
+	}
+	hasLapsed := len(archive.OrdersBetween(p.latest, index-1, index)) > 0 && p.latest.Jobs().Revocable(index) == nil
+	return !hasLapsed && !p.isMadeFinal(index)
 }
 
 // adviseOnUndone says how to keep the rows that an order hides in the source, whose undo the restore gives up.
