@@ -11,3 +11,4 @@
 **The fix.** The reports' `repeatedAt` leads from an undone repeat to its delete. An undo that was given up no longer counts once its order has become final.
 
 **What is left.** If such a delete becomes final only because its window passes, a restore to before it still leaves it out, and names it. The operator has undone it once, and has never asked for its erasure.
+The same holds even after `--erase` once a report lists the delete as undone, since every later restore takes that list over. Going forward to a state that has the delete, erasing it, and going back again thus brings its rows back, and names it. That is read from the code, and has no test.
