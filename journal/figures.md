@@ -32,6 +32,39 @@ keelson bench windows --realistic --feed A --window 10s --windows 6 --files 0
 
 The bold rows are what safety costs. A write is ordered before it is saved, writers compare each merge with its inputs, and each delete is recorded in the bucket. The share of each was not measured.
 
+## The main job beside b27aac5c
+
+[The manual](../docs/performance.md#rollups-at-peak) compares c8b3ab21 with b27aac5c. Only the end of each run's output was kept, so the calm stretch, the first crash and the second crash's window are missing there.
+The single runs follow, in the order in which each build made them.
+
+| | c8b3ab21 | b27aac5c |
+|---|---|---|
+| Cores that the host withheld, %: on average; in the worst 2 s | 0.3, 0.1, 1.6; 4, 1, 27 | 0.1, 0.3, 5.6; 2, 4, 36 |
+| The window is whole through a crash, in three more runs | 482, 398; 647, 523; 421, 443 | 623, 1,239; 877, 812; 934, 701 |
+| The window is whole: a freeze; a handover | 503, 544, 617; 625, 447, 738 | 984, 1,170, 985; 529, 688, 927 |
+| The save gap: a crash; a handover | 149, 183, 125; 220, 233, 233 | 99, 63, 181; 200, 220, 92 |
+| Processor seconds of the whole run | 884, 816, 880 | 1,112, 1,093, 1,165 |
+
+The comparison before it was of b873dcfb through crashes, on 32 cores, and of 385e2142 in calm, on 16 cores and in a table's first window. Each had three runs.
+
+```sh
+LOAD="--realistic --writers 5 --feed C --files 0 --rate 20 --window 20s"
+keelson bench due-crash $LOAD --windows 2 --trials 2
+keelson bench windows $LOAD --windows 1
+```
+
+| | Target | Those builds | b27aac5c |
+|---|---|---|---|
+| The window is whole through a crash | 450 | **503–751** | **563–951** |
+| The save gap | 43 | **72–136** | **72–217** |
+| A write: median; p99. A later build took [199–208; 403–443](short-writes.md#segments-that-overlap) on feed A in calm. | 150; 400 | **246–263; 556–596** | **242–246; 557–655** |
+| Busy cores of the machine, with the load and the bucket | | 6.3–6.7 | 8.3–9.0 |
+| Bucket requests a second: writes; reads | | 98–100; 440–468 | 128–132; 823–847 |
+| In calm: the window is whole | | 403–454 | 518–659 |
+| A write: median; p99 | 150; 400 | **259–272; 611–669** | **248–265; 656–1,692** |
+| CPU, ns a point: all writers; the compactor | 500 and the standbys | **2,077–2,318**; 186–215 | **2,581–2,884**; 231–359 |
+| The leader's peak memory, MiB | | 1,419–1,610 | 1,669–1,971 |
+
 ## The maintenance gap
 
 `keelson bench peak` measures the main job. It sends the customer's peak of 1.96 million points a second, and times each window of a rollup: in calm, when the leader

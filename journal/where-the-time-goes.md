@@ -105,7 +105,7 @@ So a quarter of the keys being slow stops all rollups, where it should only slow
 ## A later build, on one machine
 
 **The full size was not run again** after the fold, merges and the pace of writes were rewritten. These are three runs of b873dcfb through crashes, and three of 385e2142 in calm, at 1.96 million points and series a second.
-Five writers shared one machine, with windows of 20 s. [The manual](../docs/performance.md#rollups-at-peak) has the commands, and b27aac5c beside them.
+Five writers shared one machine, with windows of 20 s. [Another entry](figures.md#the-main-job-beside-b27aac5c) has the commands, and b27aac5c beside them.
 
 | ms | Measured | The limit | The limit is |
 |---|---|---|---|
@@ -118,6 +118,8 @@ Five writers shared one machine, with windows of 20 s. [The manual](../docs/perf
 The limits are those above, with the CPU scaled by the number of rows. They are estimates. So a window is 2 to 3 times its limit, and a write 5 times.
 The benchmark prints only these totals. It does not time the steps within a window or a write, so this table cannot say which of them has shrunk. It has no second tier, real network, large catalog or crowd of readers,
 and its multiples cannot be compared with those of the full size.
+
+[At c8b3ab21](../docs/performance.md#rollups-at-peak) a write's median is 4 times its limit, and a window through a freeze or a handover 2 to 3 times. The save gap through a crash is 6 to 9 times its limit, and why was not traced.
 
 ## Seven million on one machine
 
