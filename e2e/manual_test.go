@@ -39,11 +39,13 @@ var newYear = []point{
 
 // scenes has each page with a transcript, and brings about the situation that the page is about.
 var scenes = map[string]func(*stage){
-	"start.md":                           (*stage).open,
-	"operating/clocks.md":                (*stage).open,
-	"operating/energy.md":                (*stage).open,
-	"operating/grace-and-horizon.md":     (*stage).open,
-	"operating/lead-moves.md":            (*stage).open,
+	"start.md":                       (*stage).open,
+	"operating/clocks.md":            (*stage).open,
+	"operating/energy.md":            (*stage).open,
+	"operating/grace-and-horizon.md": (*stage).open,
+	"operating/lead-moves.md": func(s *stage) {
+		s.openWith(local.Config{Writers: 3, Readers: 1, Flags: []string{"--min-silence", "1s"}})
+	},
 	"operating/overloaded.md":            (*stage).open,
 	"operating/restart.md":               (*stage).open,
 	"operating/backups.md":               (*stage).openWithData,

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/tidewell-grid/keelson/internal/fence"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -70,11 +69,6 @@ func (w *worker) checkContent(ctx context.Context, key string) error {
 		return errSealed
 	}
 	return err
-}
-
-// sealKeys returns those that had an object already.
-func (w *worker) sealKeys(ctx context.Context, keys []string) (taken []string, err error) {
-	return w.keysWhere(keys, func(key string) (bool, error) { return fence.Seal(ctx, w.Bucket, key) })
 }
 
 // withContent returns the keys that are seen to have an object which is no seal. The sweep finds any other.

@@ -41,6 +41,7 @@ type worker struct {
 	ends *ends
 	// resent is set if the log may commit a command twice, as it does across a change of leader.
 	resent bool
+	shut   *shutKeys
 }
 
 // A gate returns once the job that was opened at an index may write.
@@ -51,7 +52,7 @@ func noGate(context.Context, uint64) error { return nil }
 func newWorker(deps Deps, log Log, calls *calls) worker {
 	return worker{
 		Deps: deps, owners: &owners{owned: map[string]*ownedJob{}}, log: log, progress: newProgress(deps.Runtime),
-		calls: calls, callLimit: workLimit,
+		calls: calls, callLimit: workLimit, shut: newShutKeys(),
 		gate: noGate,
 	}
 }
