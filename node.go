@@ -123,7 +123,8 @@ func (n *Node) assemble(member node.Config, credentials *identity.Credentials) (
 	}
 	network := peer.TCP{Budget: n.budget}
 	if credentials != nil {
-		network.Credentials, member.Revocations = credentials, credentials.Revocations()
+		network.Credentials = credentials
+		member.Certified, member.Revocations = true, credentials.Revocations()
 	}
 	member.Address, member.Network, member.Late = c.Advertise, network, n.budget.ObserveConsensusWait
 	meter := &intake.Meter{}

@@ -7,13 +7,19 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/rights"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/model"
@@ -99,4 +105,51 @@ func TestACompactorsCredentialMergesFiles(t *testing.T) {
 		return err
 	})
 	c.awaitCount("wind", "power", 2)
+}
+
+// A learner refuses these by itself, but whoever holds its credential can run one that does not.
+func TestAWriterRefusesWhatAFeedMayNotCarry(t *testing.T) {
+	c := start(t, local.Config{Writers: 2, TLS: true})
+	c.check(c.postLines(c.ctx(), c.leader(), "wind power=1"))
+	members := c.members()
+	removal, err := state.EncodeCommit(model.Change{ID: model.NewID(), Remove: c.files("wind")})
+	c.check(err)
+	ops := []*peerpb.Op{
+		{Seq: 1, Command: removal},
+		{Seq: 2, Command: state.EncodeMark(model.NewID())},
+		{Seq: 3, Remove: members.Writers()[1].ID},
+		{Seq: 4, Transfer: &peerpb.Transfer{}},
+	}
+	for _, role := range []model.Role{model.Reader, model.Compactor} {
+		conn := c.dialAs(role, rights.LearnerID(strangersBoot), members, peer.Purpose{Kind: peer.Feed})
+		c.check(errors.Join(conn.Send(&peerpb.Forward{Ops: ops}), conn.Flush()))
+		for answered := 0; answered < len(ops); {
+			message, err := conn.Receive()
+			c.check(err)
+			answers, _ := message.(*peerpb.Answers)
+			for _, answer := range answers.GetAnswers() {
+				answered++
+				if _, err := answer.Result(); err == nil || !strings.Contains(err.Error(), "cannot vouch") {
+					t.Errorf("request %d of a %s: got %v", answer.GetSeq(), role, err)
+				}
+			}
+		}
+	}
+	if voters, files := c.members().Writers(), c.files("wind"); len(voters) != 2 || len(files) != 1 {
+		t.Errorf("something changed: writers %v, files %v", voters, files)
+	}
+}
+
+// A request that was sent could only end in doubt, since the writer never answers.
+func TestAReaderRefusesACertificatesChangeWithoutAWriter(t *testing.T) {
+	c := start(t, local.Config{Writers: 1, Readers: 1, TLS: true})
+	catalog := api.NewCatalogServiceClient(c.HTTP, c.Nodes(model.Reader)[0].URL())
+	commit := connect.NewRequest(api.CommitRequestOf(adding(foreignFile("wind", time.Now()))))
+	writer := c.leader()
+	writer.Freeze()
+	defer writer.Thaw()
+	_, err := catalog.Commit(c.ctx(), commit)
+	if refusal := api.RefusalIn(err); refusal == nil || refusal.Reason != model.Unreachable {
+		t.Errorf("got %v, want to be sent to a writer", err)
+	}
 }

@@ -97,7 +97,7 @@ func tryLearnersCredentials(t *testing.T, writers int) {
 			api.ClusterServiceRemoveMemberProcedure:       &api.RemoveMemberRequest{Name: c.writersBut(leader)[0].Name},
 			api.ClusterServiceTransferLeadershipProcedure: &api.TransferLeadershipRequest{},
 		} {
-			// Each refusal is a writer's: the rogue has taken the call and passed it on.
+			// The rogue takes each call, and passes a token's on. TestAWriterRefusesWhatAFeedMayNotCarry sends the others.
 			refusals := map[string]string{"": "cannot vouch"}
 			if procedure == api.CatalogServiceCommitProcedure { // No token has the right for the others.
 				refusals["Bearer "+token] = "was not signed by"

@@ -61,6 +61,8 @@ type Config struct {
 	// BucketFaults, if set, reports whether the bucket fails the uploads of data, and the writes of the ledger.
 	BucketFaults func() (uploads, ledger bool)
 	Logger       *slog.Logger
+	// Certified is set on a node with credentials.
+	Certified bool
 	// Revocations is nil on a node without credentials.
 	Revocations Revocations
 	// Probed is what Probe returned, if it was called.

@@ -54,7 +54,8 @@ func (n *Node) runReader(ctx context.Context, id identity) error {
 	self.ID = rights.LearnerID(self.Boot) // A learner keeps no log, so each process is a new member.
 	r := &reader{tasks: newTasks(context.WithoutCancel(ctx), runtime), node: n, cfg: n.cfg, self: self, epoch: id.Epoch}
 	r.core = learner.New(learner.Config{
-		Self: r.self.Member, Build: n.cfg.Build, Zone: n.cfg.Zone, Replica: n.cfg.Replica, World: r, Logger: n.cfg.Logger,
+		Self: r.self.Member, Build: n.cfg.Build, Zone: n.cfg.Zone, Certified: n.cfg.Certified,
+		Replica: n.cfg.Replica, World: r, Logger: n.cfg.Logger,
 	}, runtime.Now())
 	n.reader.Store(r)
 	defer n.reader.Store(nil)

@@ -51,12 +51,14 @@ type Feed interface {
 
 // Config describes one run of one learner.
 type Config struct {
-	Self    roster.Member
-	Build   roster.Build
-	Zone    string
-	Replica *replica.Replica
-	World   World
-	Logger  *slog.Logger
+	Self  roster.Member
+	Build roster.Build
+	Zone  string
+	// Certified is as in rights.Learner.
+	Certified bool
+	Replica   *replica.Replica
+	World     World
+	Logger    *slog.Logger
 }
 
 // Core is a learner. It has one user at a time.

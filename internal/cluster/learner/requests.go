@@ -3,6 +3,7 @@ package learner
 import (
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
+	"github.com/tidewell-grid/keelson/internal/cluster/rights"
 	"github.com/tidewell-grid/keelson/internal/timers"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -16,6 +17,10 @@ const (
 // Submit takes a request for a writer, which sees it to the leader and answers it in time. If the feed
 // closes first, the request is sent again on the next.
 func (c *Core) Submit(op *peerpb.Op, done requests.Done) {
+	if err := (rights.Learner{Member: c.Self, Certified: c.Certified}).CheckKind(op); err != nil {
+		done(model.Position{}, err)
+		return
+	}
 	if op.GetRead() {
 		done = c.unlessForked(done)
 	}

@@ -53,25 +53,42 @@ func (l Learner) Check(view *state.View, op *peerpb.Op) error {
 	if !l.Certified {
 		return nil
 	}
-	if op.GetTransfer() == nil && op.GetRemove() == 0 {
-		if op.GetRead() && len(op.GetCommand()) == 0 {
-			return nil
-		}
-		var cmd logpb.Command
-		if l.Role == model.Compactor && proto.Unmarshal(op.GetCommand(), &cmd) == nil {
-			switch work := cmd.GetJobs().GetChange().(type) {
-			case *logpb.JobsCommand_Claim:
-				return l.checkClaim(work.Claim)
-			case *logpb.JobsCommand_Copy_:
-				return l.checkEnd(view, view.Jobs().Job(work.Copy.GetJob()))
-			case *logpb.JobsCommand_End:
-				return l.checkEnd(view, view.Jobs().Job(work.End.GetId()))
-			}
-		}
+	switch work := l.jobIn(op).(type) {
+	case *logpb.JobsCommand_Claim:
+		return l.checkClaim(work.Claim)
+	case *logpb.JobsCommand_Copy_:
+		return l.checkEnd(view, view.Jobs().Job(work.Copy.GetJob()))
+	case *logpb.JobsCommand_End:
+		return l.checkEnd(view, view.Jobs().Job(work.End.GetId()))
+	}
+	return l.CheckKind(op)
+}
+
+// CheckKind is the part of Check that holds in every state, and so at every writer. A learner applies it before it
+// sends a request: once that is sent, a feed that closes would leave its outcome in doubt.
+func (l Learner) CheckKind(op *peerpb.Op) error {
+	reads := op.GetRead() && len(op.GetCommand()) == 0 && !orders(op)
+	if !l.Certified || reads || l.jobIn(op) != nil {
+		return nil
 	}
 	// The caller may well have the right. This reason makes every client try its next node.
 	return model.Refuse(model.Unreachable,
 		"%s is a %s, which cannot vouch for a caller's certificate: send changes to a writer, or send them with a token", l.Name, l.Role)
+}
+
+func orders(op *peerpb.Op) bool { return op.GetTransfer() != nil || op.GetRemove() != 0 }
+
+// jobIn returns a compactor's change to a claim, or nil if the request is anything else.
+func (l Learner) jobIn(op *peerpb.Op) any {
+	var cmd logpb.Command
+	if l.Role != model.Compactor || orders(op) || proto.Unmarshal(op.GetCommand(), &cmd) != nil {
+		return nil
+	}
+	switch work := cmd.GetJobs().GetChange().(type) {
+	case *logpb.JobsCommand_Claim, *logpb.JobsCommand_Copy_, *logpb.JobsCommand_End:
+		return work
+	}
+	return nil
 }
 
 func (l Learner) checkClaim(claim *logpb.Job) error {
