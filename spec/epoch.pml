@@ -24,7 +24,7 @@
 #define LOAN 2
 #define SEGMENTS 2
 
-mtype = { absent, segment, fence };
+mtype = { absent, segment, stopper };
 
 /* The bucket. Key 0 is the chain's first segment, and tip is the highest key. */
 mtype object[SEGMENTS + 2] = absent;
@@ -44,7 +44,7 @@ byte behind;
 byte sender, key, proof;
 bit taken, checked;
 
-hidden byte i, count, punctual, noneConfirmsAfterTheFence, fenceEndsTheChain;
+hidden byte i, count, punctual, noneConfirmsAfterTheStopper, stopperEndsTheChain;
 
 #define runs(w) (w != 0 || !frozen)
 #define confirms(w) (runs(w) && (own[w] || loan[w]))
@@ -106,7 +106,7 @@ end:
 		}
 		loan[w] = (count >= MAJORITY || punctual >= 2 || punctual && loan[w] -> LOAN : loan[w]) }
 
-#ifdef TRUST_NO_FENCE
+#ifdef TRUST_NO_STOPPER
 	:: d_step { runs(w) && !fenced -> own[w] = LEASE }
 #endif
 
@@ -114,7 +114,7 @@ end:
 	:: atomic { runs(w) && sender == 0 ->
 		key = 1;
 		do
-		:: key <= tip && key < SEGMENTS && object[key] != fence && (!fenced || key < tip) -> key++
+		:: key <= tip && key < SEGMENTS && object[key] != stopper && (!fenced || key < tip) -> key++
 		:: break
 		od;
 		sender = w + 1; proof = LEASE }
@@ -130,8 +130,8 @@ end:
 	/* It confirms a plain commit or a read, which takes the word of a majority. */
 	:: d_step { confirms(w) ->
 		countTrusting();
-		noneConfirmsAfterTheFence = !fenced || count < QUORUM;
-		assert(noneConfirmsAfterTheFence) }
+		noneConfirmsAfterTheStopper = !fenced || count < QUORUM;
+		assert(noneConfirmsAfterTheStopper) }
 	od
 }
 
@@ -149,8 +149,8 @@ end:
 		:: i < tip && object[i] == absent -> i++
 		:: else -> break
 		od;
-#ifdef TRIM_THE_FENCE
-		object[i] = (i < tip || object[i] == fence -> absent : object[i])
+#ifdef TRIM_THE_STOPPER
+		object[i] = (i < tip || object[i] == stopper -> absent : object[i])
 #else
 		object[i] = (i < tip -> absent : object[i])
 #endif
@@ -185,7 +185,7 @@ active proctype restore() {
 end:
 	do
 	:: d_step { !fenced -> watchedTip = tip; watched = 1 }
-	:: d_step { !fenced && watched > WATCH && stoodStill -> tip++; object[tip] = fence; fenced = 1; watched = 0; watchedTip = 0 }
-	:: d_step { fenced -> fenceEndsTheChain = object[tip] == fence; assert(fenceEndsTheChain) }
+	:: d_step { !fenced && watched > WATCH && stoodStill -> tip++; object[tip] = stopper; fenced = 1; watched = 0; watchedTip = 0 }
+	:: d_step { fenced -> stopperEndsTheChain = object[tip] == stopper; assert(stopperEndsTheChain) }
 	od
 }

@@ -143,10 +143,10 @@ func TestEvidenceAcrossAChangeOfVoters(t *testing.T) {
 }
 
 func TestTrustInTheEpoch(t *testing.T) {
-	const lost = "noneConfirmsAfterTheFence"
+	const lost = "noneConfirmsAfterTheStopper"
 	check(t, "epoch.pml", "-O1", map[string]string{
 		"FREEZE":                              holds,
-		"TRUST_NO_FENCE":                      lost,
+		"TRUST_NO_STOPPER":                    lost,
 		"WORK_ENDS_DOUBT":                     lost,
 		"LEND_ON":                             lost,
 		"TRUST_A_FREED_KEY":                   lost,
@@ -156,7 +156,7 @@ func TestTrustInTheEpoch(t *testing.T) {
 		"FENCE_AFTER_GROWTH":                  lost,
 		"FREEZE WATCH=3":                      lost,
 		"FREEZE CONFIRM_ALONE":                lost,
-		"TRIM_THE_FENCE":                      "fenceEndsTheChain",
+		"TRIM_THE_STOPPER":                    "stopperEndsTheChain",
 		"WRONG_OPERATOR":                      lost, // a stated limit
 	})
 }

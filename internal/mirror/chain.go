@@ -116,7 +116,7 @@ func (m *mirror) findEnd(ctx context.Context, cluster discovery.Cluster) error {
 	}
 	chain := m.chainIn(m.Standby, cluster)
 	last, err := chain.Last(ctx)
-	if err == nil && last != nil && last.Fence {
+	if err == nil && last != nil && last.Stopper {
 		end.isFenced = true
 		last, err = chain.Read(ctx, last.After.Number)
 	}
@@ -166,7 +166,7 @@ func (m *mirror) followRival(ctx context.Context) error {
 
 // noteRival takes a segment of the standby that this mirror has not written.
 func (m *mirror) noteRival(segment *archive.Segment) error {
-	if segment.Fence {
+	if segment.Stopper {
 		m.end.isFenced = true
 		return lasting{ErrPromoted}
 	}

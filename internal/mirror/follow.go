@@ -102,7 +102,7 @@ func widthAfter(segments []*archive.Segment) int {
 // take replays the next segment, and adds to the backlog what the standby lacks of it.
 func (m *mirror) take(segment *archive.Segment, read *sighting) error {
 	s := m.source
-	if segment.Fence {
+	if segment.Stopper {
 		s.isFenced, s.isBehind = true, false
 		return nil
 	}

@@ -18,7 +18,7 @@ const (
 	reachPatience = 3 * time.Second
 	// restPatience is for how long every round may fail while it copies the rest.
 	restPatience = 3 * time.Second
-	// firstLead is how far ahead of a busy chain its first fence is put. The lead doubles each time that the writers have passed it.
+	// firstLead is how far ahead of a busy chain its first stopper is put. The lead doubles each time that the writers have passed it.
 	firstLead = 32
 )
 
@@ -168,7 +168,7 @@ func (p *Promotion) takeTheRest(ctx context.Context, loseTheRest bool) (fenced b
 	if shortfall != nil {
 		return true, shortfall
 	}
-	if m.source != nil { // The writers have gone on to the fence meanwhile.
+	if m.source != nil { // The writers have gone on to the stopper meanwhile.
 		m.source.width = max(m.source.width, 2*firstLead)
 	}
 	err := m.until(ctx, restPatience, func() bool {
@@ -178,7 +178,7 @@ func (p *Promotion) takeTheRest(ctx context.Context, loseTheRest bool) (fenced b
 		return true, err
 	}
 	claim, err := discovery.ReadClaim(ctx, m.Primary)
-	if err == nil && claim.Cluster != p.old.Cluster { // The fence was then a restore's.
+	if err == nil && claim.Cluster != p.old.Cluster { // The stopper was then a restore's.
 		return false, fmt.Errorf("%v has been restored meanwhile", m.Primary.Place)
 	}
 	return true, err
@@ -201,7 +201,7 @@ func (c Config) fenceOld(ctx context.Context, cluster discovery.Cluster) error {
 	if last == nil {
 		return errors.New("its archive is gone")
 	}
-	if last.Fence { // It may lie ahead, if an earlier promotion was broken off.
+	if last.Stopper { // It may lie ahead, if an earlier promotion was broken off.
 		end, err := chain.End(ctx)
 		if err != nil {
 			return err

@@ -70,7 +70,7 @@ func (m *mirror) dismissScout() {
 	}
 }
 
-// run ends with its first failure, and at a fence.
+// run ends with its first failure, and at a stopper.
 func (s *scout) run(ctx context.Context, after archive.Cursor, width int) {
 	for {
 		began := s.Runtime.Now()
@@ -83,7 +83,7 @@ func (s *scout) run(ctx context.Context, after archive.Cursor, width int) {
 			return
 		}
 		for _, segment := range seen.segments {
-			if segment.Fence {
+			if segment.Stopper {
 				return
 			}
 			after = segment.Cursor

@@ -157,7 +157,7 @@ func (n *Node) traces(ctx context.Context) (clusters []discovery.Cluster, err er
 
 // keepClaim has the leader put a lost claim back. It also keeps the claim's level up with the cluster's,
 // so that an older build is refused as it starts. Every writer does that, so no crash leaves it undone.
-// A writer that has met a fence looks too, and starts over once the claim names the restored epoch.
+// A writer that has met a stopper looks too, and starts over once the claim names the restored epoch.
 func (w *writer) keepClaim(ctx context.Context) error {
 	runtime := w.cfg.Runtime
 	claimed, due := level.Oldest, runtime.Now()
@@ -188,13 +188,13 @@ func (w *writer) keepClaim(ctx context.Context) error {
 	return nil
 }
 
-// learnOfMove reads the fence that has ended the cluster. After that of a promotion no epoch follows in this bucket.
+// learnOfMove reads the stopper that has ended the cluster. After that of a promotion no epoch follows in this bucket.
 func (w *writer) learnOfMove(ctx context.Context) {
-	if w.knowsFence {
+	if w.knowsStopper {
 		return
 	}
 	last, _ := w.archiver.chain.Listed(ctx) // It is asked again.
-	if w.knowsFence = last != nil && last.Fence; w.knowsFence {
+	if w.knowsStopper = last != nil && last.Stopper; w.knowsStopper {
 		w.tell(func(c *voter.Core) { c.MovedTo = last.MovesTo })
 	}
 }

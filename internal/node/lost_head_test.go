@@ -29,7 +29,7 @@ func TestAHeadThatIsLostJustAfterARestoreIsReplaced(t *testing.T) {
 	c.await("an order is archived", func() bool { return c.order("w1") == nil })
 }
 
-func TestNoHeadIsReplacedBehindTheFenceOfAnEmptyArchive(t *testing.T) {
+func TestNoHeadIsReplacedBehindTheStopperOfAnEmptyArchive(t *testing.T) {
 	need.Long(t)
 	c := restoredWithNoHead(t)
 	claim, err := discovery.ReadClaim(t.Context(), c.bucket)

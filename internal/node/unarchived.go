@@ -53,7 +53,7 @@ func (n *Node) nameUnarchived(ctx context.Context) {
 	}
 }
 
-// findUnarchived goes by the directory and not by the replica, since the writer may have restarted before it met the fence.
+// findUnarchived goes by the directory and not by the replica, since the writer may have restarted before it met the stopper.
 func (n *Node) findUnarchived(ctx context.Context) ([]Unarchived, error) {
 	id, err := n.dir.readIdentity(n.cfg.Name, n.cfg.Role)
 	if err != nil || id.Version < level.Five {
@@ -67,7 +67,7 @@ func (n *Node) findUnarchived(ctx context.Context) ([]Unarchived, error) {
 	if err != nil {
 		return nil, err
 	}
-	archived := foundIn(last).End.Last.Index // The entries in a fence are another writer's, and may differ from this one's.
+	archived := foundIn(last).End.Last.Index // The entries in a stopper are another writer's, and may differ from this one's.
 	if err := storage.log.Close(); err != nil || stored.State == nil || !mayHoldChanges(stored.Entries, archived) {
 		return nil, err
 	}

@@ -160,7 +160,7 @@ func TestTheSpanOfAFileThatAnEarlierReleaseAdoptedIsDoubted(t *testing.T) {
 }
 
 func TestLaterDamageToAnOriginalIsNotReadAsData(t *testing.T) {
-	for _, count := range []int64{10, 50_000} { // The seal of the second lies in an object.
+	for _, count := range []int64{10, 50_000} { // The checksum table of the second lies in an object.
 		var rows []foreignRow
 		for time := range count {
 			rows = append(rows, foreignRow{time, "a", new(1.0), nil})

@@ -123,7 +123,7 @@ func TestDamageIsFoundBeyondTheTailOfALargeFile(t *testing.T) {
 	}
 }
 
-// The finish of the upgrade seals such a file as it then is.
+// The finish of the upgrade takes checksums of such a file as it then is.
 func TestEarlierDamageToAReleasedFooterGoesUnnoticed(t *testing.T) {
 	n := nodeWith(bytes.ReplaceAll(enginetest.Released(t, "fresh"), []byte("kw"), []byte("kx")))
 	var harm error

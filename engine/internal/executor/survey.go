@@ -64,7 +64,7 @@ func (s *survey) countHidden(g *reading.Group, file *model.File, hider *reading.
 	}
 }
 
-// mostTailBytes allows for a tail being widened to whole blocks of its seal.
+// mostTailBytes allows for a tail being widened to whole blocks of its checksum table.
 const mostTailBytes = parquetfile.TailBytes + 32<<10
 
 // tails keeps the end of each of some files, which is the whole of a small one, so that it is fetched once.

@@ -31,8 +31,8 @@ const (
 	boundsKey = "bounds"
 	// filledKey says that every row has a value.
 	filledKey = "full"
-	// sealKey leads to the checksums of its bytes.
-	sealKey = "seal"
+	// checksumsKey leads to the checksums of its bytes.
+	checksumsKey = "seal"
 )
 
 // Meta returns what the catalog keeps of a mapping.
@@ -62,13 +62,15 @@ func (f *Findings) AddTo(meta []byte) []byte {
 	return meta
 }
 
-// WithSeal adds to a meta a label that needs no escapes.
-func WithSeal(meta []byte, label string) []byte { return fmt.Appendf(meta, "&%s=%s", sealKey, label) }
+// WithChecksums adds to a meta a label that needs no escapes.
+func WithChecksums(meta []byte, label string) []byte {
+	return fmt.Appendf(meta, "&%s=%s", checksumsKey, label)
+}
 
-// SealIn returns the label of WithSeal, or "".
-func SealIn(meta []byte) string {
+// ChecksumsIn returns the label of WithChecksums, or "".
+func ChecksumsIn(meta []byte) string {
 	m, _ := parseMeta(meta) // Open reports that.
-	return m.seal
+	return m.checksums
 }
 
 // IsUnchecked reports whether a meta is that of a file which was adopted by its footer alone.
@@ -83,13 +85,13 @@ func IsUnchecked(meta []byte) bool {
 // meta is the parsed form of one.
 type meta struct {
 	model.Mapping
-	seal                         string
+	checksums                    string
 	checked, tagsBounded, filled bool
 }
 
 func parseMeta(text []byte) (meta, error) {
 	values, err := url.ParseQuery(string(bytes.TrimPrefix(text, []byte(metaPrefix))))
-	m := meta{seal: values.Get(sealKey), checked: values.Has(checkedKey), tagsBounded: values.Has(boundsKey), filled: values.Has(filledKey)}
+	m := meta{checksums: values.Get(checksumsKey), checked: values.Has(checkedKey), tagsBounded: values.Has(boundsKey), filled: values.Has(filledKey)}
 	m.Mapping = model.Mapping{Time: values.Get("time"), Tags: slices.Compact(slices.Sorted(slices.Values(values["tag"]))), Ignored: values["ignore"]}
 	if err == nil && values.Has("unit") {
 		m.TimeUnit, err = time.ParseDuration(values.Get("unit"))

@@ -15,7 +15,7 @@ import (
 
 // An adopted file has the same Reader as the engine's own. Package foreign stands in for its footer and its pages.
 
-// OpenFile is Open for a file of the catalog, which may be an adopted one. The objects may hold its seal.
+// OpenFile is Open for a file of the catalog, which may be an adopted one. The objects may hold its checksum table.
 func OpenFile(ctx context.Context, objects model.Objects, fetch Fetch, file *model.File) (*Reader, error) {
 	return openFile(ctx, object{fetch: fetch, lead: TailBytes}, objects, file)
 }
@@ -29,7 +29,7 @@ func openFile(ctx context.Context, o object, objects model.Objects, file *model.
 	if !foreign.IsMeta(file.Meta) {
 		return open(ctx, o, int64(file.Bytes))
 	}
-	o.seal, err = looseSeal(ctx, objects, file)
+	o.checksums, err = looseChecksums(ctx, objects, file)
 	if err != nil {
 		return nil, err
 	}

@@ -17,7 +17,7 @@ var ErrNoCopy = errors.New("its row groups cannot be copied")
 
 // takes reports whether the row groups of a file with another layout read the same under this one.
 func (l *layout) takes(other *layout, columns []column) bool {
-	if !l.Dense || l.Quick || !other.Dense || other.Quick || !l.Sealed || !other.Sealed || !slices.Equal(columns, other.Columns) {
+	if !l.Dense || l.Quick || !other.Dense || other.Quick || !l.Checksummed || !other.Checksummed || !slices.Equal(columns, other.Columns) {
 		return false
 	}
 	for _, c := range columns {
@@ -101,12 +101,12 @@ func (r *Reader) holdsChunks(meta *format.RowGroup) bool {
 	for i := range meta.Columns {
 		chunk := &meta.Columns[i].MetaData
 		at, hasDictionary := rangeOf(chunk), slices.Contains(chunk.Encoding, format.RLEDictionary)
-		if at.start <= 0 || at.end < at.start || at.end > r.object.seal.length || hasDictionary != (chunk.DictionaryPageOffset != 0) {
+		if at.start <= 0 || at.end < at.start || at.end > r.object.checksums.length || hasDictionary != (chunk.DictionaryPageOffset != 0) {
 			return false
 		}
 		total += at.end - at.start
 	}
-	return total <= r.object.seal.length
+	return total <= r.object.checksums.length
 }
 
 func rangeOf(chunk *format.ColumnMetaData) byteRange {
@@ -143,7 +143,7 @@ func (r *Reader) HasCopies(ctx context.Context, numbers []int, of *Reader, origi
 			return false, nil
 		}
 		for c := range a.chunks {
-			if at := a.chunks[c].bytes; at.start <= 0 || at.end < at.start || at.end > r.object.seal.length {
+			if at := a.chunks[c].bytes; at.start <= 0 || at.end < at.start || at.end > r.object.checksums.length {
 				return false, nil
 			}
 			ownRanges, givenRanges = append(ownRanges, a.chunks[c].bytes), append(givenRanges, b.chunks[c].bytes)

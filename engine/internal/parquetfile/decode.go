@@ -77,7 +77,7 @@ func (g *Group) decodeChunk(p *page, position int, fetched extent, take pageSink
 	defer recoverDamage(&err)
 	c, bytes := g.file.columns[position], g.chunks[position].bytes
 	p.rest = slices.Clip(fetched.data)[bytes.start-fetched.offset : bytes.end-fetched.offset]
-	p.optional, p.sealed = c.optional(), g.file.object.seal.length > 0
+	p.optional, p.checksummed = c.optional(), g.file.object.checksums.length > 0
 	p.storage = g.chunks[position].storage
 	for row := 0; row < g.rows; row += p.rows {
 		p.next()

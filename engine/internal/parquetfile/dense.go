@@ -81,7 +81,7 @@ func (s storage) differences(kind points.Kind) bool {
 	return s.decimal != nil || s.dense && (kind == points.Integer || kind == points.Unsigned)
 }
 
-// Each holds the tables for one page at a time. The seal makes a frame's checksum needless.
+// Each holds the tables for one page at a time. The checksum table makes a frame's checksum needless.
 var (
 	zstdEncoders = sync.Pool{New: func() any {
 		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true),

@@ -27,7 +27,7 @@ type chunk struct {
 	bytes byteRange
 	// unpacked is its size once it is not compressed.
 	unpacked int64
-	// values counts the rows that have one. It only guides choices of layout, since nothing vouches for it in a file with no seal.
+	// values counts the rows that have one. It only guides choices of layout, since nothing vouches for it in a file with no checksum table.
 	values int
 	// least and most bound a tag's values, unless they are empty.
 	least, most string

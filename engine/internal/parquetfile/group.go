@@ -103,9 +103,9 @@ func (r *Reader) Group(number int, only Projection) *Group {
 	return g
 }
 
-// lacks reports whether the seal vouches that a field's column has no cell in a group.
+// lacks reports whether the checksum table vouches that a field's column has no cell in a group.
 func (r *Reader) lacks(number, position int) bool {
-	return r.groups[number].chunks[position].values == 0 && r.foreign == nil && r.object.seal.length > 0 && r.shelf != nil && r.columns[position].kind() != 0
+	return r.groups[number].chunks[position].values == 0 && r.foreign == nil && r.object.checksums.length > 0 && r.shelf != nil && r.columns[position].kind() != 0
 }
 
 // mayHaveEmptyRows allows for an adopted file, whose rows all stay, and for the files that are made of one.

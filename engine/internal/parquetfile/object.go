@@ -30,7 +30,7 @@ func SparingTailBytes(size int64) int64 {
 	return min(3*blockBytes/2+size/footerFraction+min(size/keysFraction, gapBytes), TailBytes)
 }
 
-// FooterTailBytes is SparingTailBytes for about the footer alone. A fetch is widened to whole blocks of the seal.
+// FooterTailBytes is SparingTailBytes for about the footer alone. A fetch is widened to whole blocks of the checksum table.
 func FooterTailBytes(size int64) int64 {
 	const leastFooterBytes, footerFraction = 4 << 10, 512
 	return min(leastFooterBytes+size/footerFraction, TailBytes)
@@ -39,11 +39,11 @@ func FooterTailBytes(size int64) int64 {
 // Fetch reads a range of an object.
 type Fetch func(ctx context.Context, offset, length int64) ([]byte, error)
 
-// object gives out only bytes that the file's seal, if it has one, vouches for.
+// object gives out only bytes that the file's checksum table, if it has one, vouches for.
 type object struct {
-	fetch Fetch
-	tail  extent
-	seal  seal
+	fetch     Fetch
+	tail      extent
+	checksums checksums
 	// It fetches lead bytes before those of the footer that it needs, and joins ranges that are up to gap apart.
 	lead, gap int64
 }
@@ -66,10 +66,10 @@ func (e extent) ReadAt(p []byte, offset int64) (int, error) {
 // openObject fetches a tail that holds the footer.
 func openObject(ctx context.Context, o object, size int64) (_ object, err error) {
 	o.tail = extent{offset: size}
-	if o.seal, err = readSeal(size, func(offset int64) ([]byte, error) { return o.from(ctx, offset) }); err != nil {
+	if o.checksums, err = readChecksums(size, func(offset int64) ([]byte, error) { return o.from(ctx, offset) }); err != nil {
 		return o, err
 	}
-	return o, o.seal.check(o.tail)
+	return o, o.checksums.check(o.tail)
 }
 
 // from returns the object from an offset to its end, and keeps that as its tail.
@@ -96,7 +96,7 @@ func (o *object) get(ctx context.Context, r byteRange) (extent, error) {
 		return extent{}, io.ErrUnexpectedEOF
 	}
 	e := extent{r.start, data}
-	return e, o.seal.check(e)
+	return e, o.checksums.check(e)
 }
 
 // getAll returns an extent for each of the ranges. It joins those that follow each other.

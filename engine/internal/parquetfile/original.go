@@ -84,7 +84,7 @@ func (o *Original) maybeTags() (names []string) {
 // Describe returns what the catalog must know. Retention drops a file unread by its span, and one value that cannot be
 // decoded stops the rollups of its table. So it reads every value, and holds each against the bounds in the footer.
 func (o *Original) Describe(ctx context.Context, nonFiniteAsNull bool) (model.Original, error) {
-	label, companion, err := o.reader.object.makeSeal(ctx)
+	label, companion, err := o.reader.object.makeChecksums(ctx)
 	if err != nil {
 		return model.Original{}, err
 	}
@@ -99,7 +99,7 @@ func (o *Original) Describe(ctx context.Context, nonFiniteAsNull bool) (model.Or
 	}
 	span, err := o.span(ctx)
 	found := model.Original{
-		Description: model.Description{Span: span, Rows: o.Rows(), Meta: foreign.WithSeal(findings.AddTo(o.meta), label)},
+		Description: model.Description{Span: span, Rows: o.Rows(), Meta: foreign.WithChecksums(findings.AddTo(o.meta), label)},
 		Companion:   companion,
 		TagValues:   o.reader.foreign.FolderValues(),
 	}

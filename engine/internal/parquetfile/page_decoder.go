@@ -17,11 +17,11 @@ import (
 )
 
 // page walks through the pages of a column chunk, as any release has written them. It unpacks values
-// straight into their vectors. Its methods panic on damage, which in a file with no seal can be in a
+// straight into their vectors. Its methods panic on damage, which in a file with no checksum table can be in a
 // page's header: so whatever that says is checked against the page.
 type page struct {
-	rest             []byte
-	optional, sealed bool
+	rest                  []byte
+	optional, checksummed bool
 	storage
 
 	header format.PageHeader
@@ -63,7 +63,7 @@ func (p *page) next() {
 	must(0, p.headers.Decode(&p.header))
 	p.rest = slices.Clip(p.rest[p.reader.BytesRead():])
 	p.stored, p.rest = slices.Clip(p.rest[:p.header.CompressedPageSize]), p.rest[p.header.CompressedPageSize:]
-	check(p.sealed || p.header.CRC == 0 || int32(crc32.ChecksumIEEE(p.stored)) == p.header.CRC, "a page fails its checksum")
+	check(p.checksummed || p.header.CRC == 0 || int32(crc32.ChecksumIEEE(p.stored)) == p.header.CRC, "a page fails its checksum")
 	p.rows, p.present, p.size, p.compressed = 0, 0, int(p.header.UncompressedPageSize), true
 	if p.header.Type == format.DictionaryPage {
 		return

@@ -151,7 +151,7 @@ func (e *encoder) encodeLevels(first, count int, rows []uint32, from, to int) {
 	e.err = cmp.Or(e.err, err)
 }
 
-// page gives the page a checksum of its own, since the first two releases know no seal.
+// page gives the page a checksum of its own, since the first two releases know no checksum table.
 func (e *encoder) page(header format.PageHeader, levels, values []byte) {
 	stored := values
 	if e.bare {

@@ -2,7 +2,7 @@
 // "time" column, a column for each tag and a column for each field.
 //
 // A file holds each point once, and a row group keeps the rows of a series together. The footer's "keelson" key
-// gives the format version and says which columns are tags. A seal before the footer holds checksums
+// gives the format version and says which columns are tags. A checksum table before the footer holds checksums
 // of every byte.
 package parquetfile
 
@@ -36,9 +36,9 @@ const footerKey = "keelson"
 type layout struct {
 	Version int      `json:"version"`
 	Columns []column `json:"columns"`
-	// Table and Sealed are absent from the files of the first two releases, which ignore them.
-	Table  string `json:"table,omitempty"`
-	Sealed bool   `json:"sealed,omitempty"`
+	// Table and Checksummed are absent from the files of the first two releases, which ignore them.
+	Table       string `json:"table,omitempty"`
+	Checksummed bool   `json:"sealed,omitempty"`
 	// Dense marks a dense file, Quick one of a flush, and Decimals has the fields whose floats that stores as decimals.
 	Dense    bool               `json:"dense,omitempty"`
 	Quick    bool               `json:"quick,omitempty"`

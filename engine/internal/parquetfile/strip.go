@@ -22,7 +22,7 @@ type Shelf interface {
 // FooterOffset names a file's Reader on its shelf.
 const FooterOffset = -1
 
-// Strip is a column's chunk, which has been checked against the seal, with the pages of it that reads of a few series
+// Strip is a column's chunk, which has been checked against the checksum table, with the pages of it that reads of a few series
 // have decoded. It is safe for concurrent use.
 type Strip struct {
 	extent
@@ -82,7 +82,7 @@ func (g *Group) decodedPage(s *Strip, position int, stored *stripPage) *decodedP
 	v.Reset()
 	c := g.file.columns[position]
 	take := g.into(v, c)
-	p.optional, p.sealed, p.storage = c.optional(), true, g.chunks[position].storage // Finding the pages has checked them.
+	p.optional, p.checksummed, p.storage = c.optional(), true, g.chunks[position].storage // Finding the pages has checked them.
 	if s.pages[0].offset > s.offset {
 		p.rest = s.data
 		p.next()

@@ -8,18 +8,18 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// CheckWhole returns an error if all of an object fails the seal of its file. It passes a file that has none.
+// CheckWhole returns an error if all of an object fails the checksum table of its file. It passes a file that has none.
 func CheckWhole(file *model.File, object []byte) error {
-	own, label := string(file.Meta) == Meta, sealLabel(file)
+	own, label := string(file.Meta) == Meta, checksumsLabel(file)
 	switch {
 	case !own && label == "":
 		return nil
 	case uint64(len(object)) != file.Bytes:
 		return fmt.Errorf("it has %d bytes, and not %d", len(object), file.Bytes)
 	case own:
-		return checkSealed(object)
+		return checkOwn(object)
 	}
-	var s sealer
+	var s summer
 	s.add(object)
 	if labelOf(s.sums) != label {
 		return errors.New("it fails the checksums that were taken when it was adopted")
@@ -27,8 +27,8 @@ func CheckWhole(file *model.File, object []byte) error {
 	return nil
 }
 
-func checkSealed(object []byte) error {
-	s, err := readSeal(int64(len(object)), func(offset int64) ([]byte, error) {
+func checkOwn(object []byte) error {
+	s, err := readChecksums(int64(len(object)), func(offset int64) ([]byte, error) {
 		if offset < 0 {
 			return nil, errors.New("its footer is longer than the file")
 		}
@@ -40,18 +40,18 @@ func checkSealed(object []byte) error {
 	return s.check(extent{0, object})
 }
 
-// CompanionKey returns that of the object which holds the seal of an adopted file, or "" if it needs none.
+// CompanionKey returns that of the object which holds the checksum table of an adopted file, or "" if it needs none.
 func CompanionKey(file *model.File) string {
-	label := sealLabel(file)
+	label := checksumsLabel(file)
 	if label == "" || blocksIn(int64(file.Bytes)) <= blocksInLabel {
 		return ""
 	}
-	return sealsPrefix + label
+	return checksumsPrefix + label
 }
 
-func sealLabel(file *model.File) string {
+func checksumsLabel(file *model.File) string {
 	if !foreign.IsMeta(file.Meta) {
 		return ""
 	}
-	return foreign.SealIn(file.Meta)
+	return foreign.ChecksumsIn(file.Meta)
 }

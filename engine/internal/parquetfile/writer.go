@@ -36,7 +36,7 @@ type Writer struct {
 	// keys holds the chunks of times and tags that go just before the footer.
 	keys    []byte
 	section section
-	sealer  sealer
+	summer  summer
 	span    model.Span
 	// nanoseconds is set if the file keeps them, and coarseGroups then numbers the row groups that have none.
 	nanoseconds  *format.SchemaElement
@@ -53,7 +53,7 @@ func newWriter(l layout, schema Schema) (*Writer, error) {
 		return nil, fmt.Errorf("a file cannot have %d columns", len(schema))
 	}
 	w := &Writer{columns: schema.sorted(), compress: s2.EncodeSnappyBetter, held: []byte(magic), span: model.Span{Min: math.MaxInt64, Max: math.MinInt64}}
-	if l.Sealed = true; l.Dense {
+	if l.Checksummed = true; l.Dense {
 		w.compress = compressZstd
 	}
 	tree := []format.SchemaElement{{Name: "points", NumChildren: thrift.New(int32(len(w.columns)))}}
@@ -154,7 +154,7 @@ func (w *Writer) record(group *Encoded) {
 	w.span = model.Span{Min: min(w.span.Min, group.span.Min), Max: max(w.span.Max, group.span.Max)}
 }
 
-func (w *Writer) length() int64 { return w.sealer.length + int64(len(w.held)) }
+func (w *Writer) length() int64 { return w.summer.length + int64(len(w.held)) }
 
 func move(chunks []format.ColumnChunk, by int64) {
 	for i := range chunks {
@@ -197,7 +197,7 @@ func (w *Writer) Held() int { return len(w.held) }
 func (w *Writer) Take() []byte {
 	data := w.held
 	w.held = data[:0]
-	w.sealer.add(data)
+	w.summer.add(data)
 	return data
 }
 
@@ -225,5 +225,5 @@ func (w *Writer) Finish() (model.Output, error) {
 		return model.Output{}, err
 	}
 	footer = append(binary.LittleEndian.AppendUint32(footer, uint32(len(footer))), magic...)
-	return model.Output{Body: w.sealer.seal(append(w.held, footer...)), Span: w.span, Rows: uint64(w.footer.NumRows), Meta: []byte(Meta)}, nil
+	return model.Output{Body: w.summer.finish(append(w.held, footer...)), Span: w.span, Rows: uint64(w.footer.NumRows), Meta: []byte(Meta)}, nil
 }

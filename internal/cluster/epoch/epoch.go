@@ -7,7 +7,7 @@
 // moves. A writer may therefore rely on the epoch for the shorter timers.Standstill after any of these:
 //
 //   - Proof. Something that it did after that moment is in the bucket, where a restore would see it. That is a new entry in
-//     the archive, or a segment of its own that followed one. To see no fence is no proof, since a restore may be a moment from the end of its watch.
+//     the archive, or a segment of its own that followed one. To see no stopper is no proof, since a restore may be a moment from the end of its watch.
 //   - Work. The cluster saved a new entry after that moment, while this writer and a quorum still had trust. This is what
 //     carries a running cluster through an outage of the bucket. It fails only if an operator restores beside a cluster that
 //     runs and can be reached by nobody.
@@ -36,7 +36,7 @@ const (
 	Borrowed
 	// Trusted confirms, and vouches for others.
 	Trusted
-	// Ended has met a restore's fence. It is final.
+	// Ended has met a restore's stopper. It is final.
 	Ended
 )
 
@@ -170,7 +170,7 @@ func (m *Machine) Unproven() Instant {
 // That makes a restore lose just as well if the segment cannot hold the entry, because the chain waits for a checkpoint.
 func (m *Machine) Extended(unproven Instant) { m.proven = later(m.proven, unproven) }
 
-// Fenced says that this writer or a peer has met a restore's fence.
+// Fenced says that this writer or a peer has met a restore's stopper.
 func (m *Machine) Fenced() { m.ended = true }
 
 // New returns the Machine of a run that begins as the node has found its bucket.

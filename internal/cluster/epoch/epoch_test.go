@@ -182,7 +182,7 @@ func TestAWordThatWaitedThroughAPauseLendsNothing(t *testing.T) {
 	w.is(epoch.InDoubt, 0)
 }
 
-func TestNothingUndoesAFence(t *testing.T) {
+func TestNothingUndoesAStopper(t *testing.T) {
 	w := trusted(t)
 	w.Fenced()
 	w.saving, w.archiving, w.lenders = true, true, map[uint64]time.Duration{2: 0, 3: 0, 4: 0}

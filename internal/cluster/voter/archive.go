@@ -41,10 +41,10 @@ type Extension struct {
 
 // Found is what a call to the archive has shown.
 type Found struct {
-	// End is a segment of the chain other than the fence, or zero if there is none.
+	// End is a segment of the chain other than the stopper, or zero if there is none.
 	End chain.Cursor
-	// Own is set if that is the segment which was offered, and Fence if the fence follows it.
-	Own, Fence bool
+	// Own is set if that is the segment which was offered, and Stopper if the stopper follows it.
+	Own, Stopper bool
 	// Created is set if this very call has put it there. Another writer may have offered the same bytes long before.
 	Created bool
 	// Dropped is set, with nothing else, if World.DropArchiveCall has ended the call.
@@ -287,7 +287,7 @@ func (c *Core) FoundInArchive(found Found) {
 	proves := a.proves
 	a.proves = epoch.Instant{}
 	if found.Err == nil && !found.Dropped {
-		if found.Fence {
+		if found.Stopper {
 			c.Fenced()
 		}
 		if found.Created {

@@ -387,7 +387,7 @@ func TestDisksThatAreRolledBackDoNotTakeTheArchiveForTheirOwn(t *testing.T) {
 	equal(t, "whether the cluster has halted", hasHalted(leader), true)
 }
 
-func TestNoWriteIsConfirmedBehindTheFence(t *testing.T) {
+func TestNoWriteIsConfirmedBehindTheStopper(t *testing.T) {
 	s, _, _ := start(t, writers(3))
 	s.ExceedPromises()
 	if err := s.Chain().Fence(t.Context(), s.Archived()); err != nil {
@@ -398,7 +398,7 @@ func TestNoWriteIsConfirmedBehindTheFence(t *testing.T) {
 			t.Errorf("%s confirmed a write", n.Name)
 		}
 	}
-	if last, err := s.Chain().Last(t.Context()); err != nil || !last.Fence {
+	if last, err := s.Chain().Last(t.Context()); err != nil || !last.Stopper {
 		t.Errorf("the chain ends in %+v, %v", last, err)
 	}
 }

@@ -55,7 +55,7 @@ func TestWritersThatStartInTheMiddleOfARestoreNameItAtOnce(t *testing.T) {
 		restoreAllButTheClaim(t, s)
 		all(s, (*sim.Node).Start)
 		for _, n := range s.Nodes {
-			s.Await(n.Name+" has met the fence", promised, func() bool { return strings.Contains(n.Status().Waiting, "a restore has ended") })
+			s.Await(n.Name+" has met the stopper", promised, func() bool { return strings.Contains(n.Status().Waiting, "a restore has ended") })
 		}
 		mustRefuseFor(t, s, "restore")
 	})
@@ -74,7 +74,7 @@ func restoreAllButTheClaim(t *testing.T, s *sim.Script) {
 	r.Machine.Deny(layout.ClaimKey)
 	s.Await("the restore ends", time.Minute, func() bool { return r.Done })
 	equal(t, "it has failed", r.Err != nil, true)
-	equal(t, "the fences", s.Reached["the archive is fenced"], 1)
+	equal(t, "the stoppers", s.Reached["the archive is fenced"], 1)
 }
 
 // mustRefuseFor demands that each writer refuse its first change, in words that name the cause, and its first read.

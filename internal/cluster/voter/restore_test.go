@@ -77,12 +77,12 @@ func TestTheLossOfEveryDiskInAnOutageCostsThePlainCommitsOfThatOutage(t *testing
 }
 
 // This is the stated limit. These writers see just what they would in an outage of the bucket.
-func TestAQuorumThatIsWronglyDeclaredDeadStopsAtTheFenceAndNamesItsCommits(t *testing.T) {
+func TestAQuorumThatIsWronglyDeclaredDeadStopsAtTheStopperAndNamesItsCommits(t *testing.T) {
 	need.Long(t)
 	for _, test := range []struct {
 		name              string
 		frozen, restarted bool
-	}{{name: "it ran on"}, {name: "it was frozen with its clocks", frozen: true}, {name: "it restarted before it saw the fence", restarted: true}} {
+	}{{name: "it ran on"}, {name: "it was frozen with its clocks", frozen: true}, {name: "it restarted before it saw the stopper", restarted: true}} {
 		t.Run(test.name, func(t *testing.T) {
 			s, leader, f := start(t, writers(5))
 			setBucket(false, s.Nodes...)
@@ -119,7 +119,7 @@ func TestAQuorumThatIsWronglyDeclaredDeadStopsAtTheFenceAndNamesItsCommits(t *te
 	}
 }
 
-func TestWritersThatSeeNoFenceAndCannotExtendTheArchiveConfirmNothing(t *testing.T) {
+func TestWritersThatSeeNoStopperAndCannotExtendTheArchiveConfirmNothing(t *testing.T) {
 	s, _, _ := start(t, writers(3))
 	all(s, (*sim.Node).Crash)
 	all(s, func(n *sim.Node) { n.Deny(layout.LogPrefix); n.Start() })
@@ -152,7 +152,7 @@ func TestOfARestoreAndWritersThatWakeAsItEndsOnlyOneGoesOn(t *testing.T) {
 		s.Run(time.Second)
 		return s, s.Restore(timers.RestoreWatch)
 	}
-	raceTheFence(t, begin, func(s *sim.Script) map[uint64]time.Duration { return confirmFor(s, s.Nodes[0], time.Second) })
+	raceTheStopper(t, begin, func(s *sim.Script) map[uint64]time.Duration { return confirmFor(s, s.Nodes[0], time.Second) })
 }
 
 // No checkpoint can land, so these writers can add only empty segments. Those must decide the race, and release no answer that waits.
@@ -168,7 +168,7 @@ func TestOfARestoreAndWritersWithOnlyEmptySegmentsOnlyOneGoesOn(t *testing.T) {
 		setBucket(true, s.Nodes...)
 		return s, s.Restore(timers.RestoreWatch)
 	}
-	raceTheFence(t, begin, func(s *sim.Script) map[uint64]time.Duration {
+	raceTheStopper(t, begin, func(s *sim.Script) map[uint64]time.Duration {
 		waiting := s.Send(s.Nodes[0], choosing(model.Archived, s.NewChange()))
 		confirmed := confirmFor(s, s.Nodes[0], 5*time.Second)
 		equal(t, "an answer that waits for the archive is given", waiting.Wait().Err == nil, false)
@@ -176,21 +176,21 @@ func TestOfARestoreAndWritersWithOnlyEmptySegmentsOnlyOneGoesOn(t *testing.T) {
 	})
 }
 
-// raceTheFence wakes paused writers at several times just before a restore's fence. Either they confirm commits or it ends their epoch.
-func raceTheFence(t *testing.T, begin func() (*sim.Script, *sim.Restoration), commit func(*sim.Script) map[uint64]time.Duration) {
+// raceTheStopper wakes paused writers at several times just before a restore's stopper. Either they confirm commits or it ends their epoch.
+func raceTheStopper(t *testing.T, begin func() (*sim.Script, *sim.Restoration), commit func(*sim.Script) map[uint64]time.Duration) {
 	s, _ := begin()
-	untilFence := s.Await("the archive is fenced", time.Minute, func() bool { return s.Reached["the archive is fenced"] > 0 })
+	untilStopper := s.Await("the archive is fenced", time.Minute, func() bool { return s.Reached["the archive is fenced"] > 0 })
 	won := map[bool]int{}
 	for early := time.Duration(0); early <= 600*ms; early += 50 * ms {
 		s, r := begin()
-		s.Run(untilFence - early)
+		s.Run(untilStopper - early)
 		all(s, (*sim.Node).Resume)
 		confirmed := commit(s)
 		s.Await("the restore ends", promised, func() bool { return r.Done })
 		fenced := s.Reached["the archive is fenced"] > 0
 		ended := slices.ContainsFunc(slices.Collect(maps.Keys(confirmed)), func(index uint64) bool { return index <= s.View().Position().Index })
 		if won[fenced]++; fenced == ended || !fenced && !errors.Is(r.Err, restore.ErrAlive) {
-			t.Errorf("with writers that woke %v before the fence, the restore got %v, and the old cluster confirmed commits: %v", early, r.Err, ended)
+			t.Errorf("with writers that woke %v before the stopper, the restore got %v, and the old cluster confirmed commits: %v", early, r.Err, ended)
 		}
 	}
 	equal(t, "each has won", len(won), 2)

@@ -36,7 +36,7 @@ func (c *Cluster) checkSegment(from *Node, key string) {
 		return
 	}
 	if h.archivedAt = c.now; h.fenced {
-		c.violate(Restored, "%s wrote segment %d behind the fence", from.Name, number)
+		c.violate(Restored, "%s wrote segment %d behind the stopper", from.Name, number)
 	}
 	s := must(chain.Read(context.Background(), number))
 	if s.Resume == nil && len(s.Entries) == 0 {

@@ -28,15 +28,15 @@ func (c *Cluster) stoppedAt() uint64 {
 
 // checkEpoch returns what must be called if a request that is made now is confirmed.
 func (c *Cluster) checkEpoch(n *Node) (confirmed func(what string)) {
-	stopped, fenceMet, closed := c.stoppedAt(), n.writer != nil && n.writer.metFence, c.history.closed()
+	stopped, stopperMet, closed := c.stoppedAt(), n.writer != nil && n.writer.metStopper, c.history.closed()
 	return func(what string) {
 		h := &c.history
 		switch {
 		case h.forked() || stopped < c.View().Roster().ArchivedAfter():
 		case closed && what == "read":
 			c.violate(Restored, "%s confirmed a read after a restore with no watch had ended the epoch", n.Name)
-		case fenceMet:
-			c.violate(Restored, "%s confirmed a %s after it had met the fence", n.Name, what)
+		case stopperMet:
+			c.violate(Restored, "%s confirmed a %s after it had met the stopper", n.Name, what)
 		case stopped > 0 && max(h.archived.Last.Index, h.marked) <= stopped:
 			c.violate(Restored, "%s confirmed a %s, though the cluster had stopped at entry %d and has archived none since", n.Name, what, stopped)
 		case h.fenced:

@@ -47,7 +47,7 @@ func (r *region) checkMirrored(cluster discovery.Cluster, number uint64) {
 	chain := archive.Chain{Runtime: machine.System(), Store: r.store, Cluster: cluster.ID, Epoch: cluster.Epoch}
 	segment := must(chain.Read(context.Background(), number))
 	last := segment.Cursor.Last
-	if segment.Fence || last.Index < r.shown { // A paused mirror has written to a freed key.
+	if segment.Stopper || last.Index < r.shown { // A paused mirror has written to a freed key.
 		return
 	}
 	r.shown = last.Index

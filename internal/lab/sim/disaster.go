@@ -193,7 +193,7 @@ func (d *disaster) stir() {
 	access, restart := d.dice.IntN(4), d.chance(0.3)
 	for _, n := range nodes {
 		n.BucketDown, n.denied = access < 2, nil
-		if access == 2 { // It can see that there is no fence, and a restore cannot see it.
+		if access == 2 { // It can see that there is no stopper, and a restore cannot see it.
 			n.Deny(layout.LogPrefix, layout.HeadKey, layout.LedgerPrefix)
 		}
 		if restart {
@@ -204,7 +204,7 @@ func (d *disaster) stir() {
 	}
 }
 
-// wakeAll brings every writer back with no bucket, so that none can see a fence.
+// wakeAll brings every writer back with no bucket, so that none can see a stopper.
 func (d *disaster) wakeAll() {
 	d.Heal()
 	for _, n := range d.writers() {

@@ -33,8 +33,8 @@ type writer struct {
 	change model.Position
 	campaign
 	grounds grounds
-	// metFence is set once it knows that a restore has ended its cluster.
-	metFence bool
+	// metStopper is set once it knows that a restore has ended its cluster.
+	metStopper bool
 	// fetching is set from when it asks for a snapshot, for as long as it has a backlog.
 	fetching bool
 	// repeats holds the last long append to each peer.
@@ -111,7 +111,7 @@ func (o observer) Flushed(core *voter.Core) {
 	if c.history.forked() {
 		return
 	}
-	w.metFence = core.Epoch.Standing() == epoch.Ended
+	w.metStopper = core.Epoch.Standing() == epoch.Ended
 	term, leader := core.Leader()
 	if leader != 0 {
 		c.checkLeader(term, leader)

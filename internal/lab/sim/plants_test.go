@@ -87,8 +87,8 @@ var basicPlants = []plant{
 	{"deleting before the intent is archived", Saved, []string{"NothingIsDeletedWhileTheArchiveLacksItsIntent"}, []edit{
 		{"maintenance/collect.go", "l.term.AwaitArchived(ctx, job.Index)", "error(nil)"},
 	}},
-	{"going on after the fence", "", []string{"NoWriteIsConfirmedBehindTheFence"}, []edit{
-		{"node/archive.go", "	if s.Fence {", "	if false {"},
+	{"going on after the stopper", "", []string{"NoWriteIsConfirmedBehindTheStopper"}, []edit{
+		{"node/archive.go", "	if s.Stopper {", "	if false {"},
 	}},
 	{"trusting a segment by its index", "", []string{"DisksThatAreRolledBackDoNotTakeTheArchiveForTheirOwn"}, []edit{
 		{"cluster/voter/archive.go", "return l.contradicts(saved)", "return false"},
@@ -321,16 +321,16 @@ var restorePlants = []plant{
 	{"borrowed trust is lent on", Restored, []string{"WritersThatRestartInTurnDuringARestoreVouchForNoEpoch"}, []edit{
 		{"cluster/voter/epoch.go", " && !p.pulse.GetEpochBorrowed()", ""},
 	}},
-	{"the absence of a fence is trusted", Restored, []string{"WritersThatSeeNoFenceAndCannotExtendTheArchiveConfirmNothing"}, []edit{
+	{"the absence of a stopper is trusted", Restored, []string{"WritersThatSeeNoStopperAndCannotExtendTheArchiveConfirmNothing"}, []edit{
 		{"cluster/epoch/epoch.go", "m.timeline.before(f.Archived)", "m.timeline.active"},
 	}},
 	{"work ends a doubt", Restored, []string{"WritersThatStoodStillForAsLongAsARestoreWatchesWaitForTheBucket"}, []edit{
 		{"cluster/epoch/epoch.go", "worked.Awake > m.doubted && !f.Outvoted", "!worked.IsZero()"},
 	}},
-	{"a writer that has met the fence goes on", Restored, []string{"AQuorumThatIsWronglyDeclaredDeadStopsAtTheFenceAndNamesItsCommits"}, []edit{
+	{"a writer that has met the stopper goes on", Restored, []string{"AQuorumThatIsWronglyDeclaredDeadStopsAtTheStopperAndNamesItsCommits"}, []edit{
 		{"cluster/voter/epoch.go", "return errEpochEnded", "return nil"},
 	}},
-	{"lost commits are not named", Restored, []string{"AQuorumThatIsWronglyDeclaredDeadStopsAtTheFenceAndNamesItsCommits"}, []edit{
+	{"lost commits are not named", Restored, []string{"AQuorumThatIsWronglyDeclaredDeadStopsAtTheStopperAndNamesItsCommits"}, []edit{
 		{"node/unarchived.go", "replay(stored, archived)", "replay(voter.Stored{State: stored.State}, archived)"},
 	}},
 	{"a restore takes the shortest of the survivors' logs", Restored, nil, []edit{

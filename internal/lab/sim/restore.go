@@ -42,7 +42,7 @@ type Restoration struct {
 }
 
 // Restore begins the real restore, on a machine of its own that reaches only the bucket. It watches for the given time.
-// From its fence on, only the promises about restores are checked.
+// From its stopper on, only the promises about restores are checked.
 func (c *Cluster) Restore(patience time.Duration) *Restoration {
 	return c.beginRestore(patience, restore.Request{}, nil)
 }

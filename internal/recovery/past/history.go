@@ -52,7 +52,7 @@ type History struct {
 	Found   Traces
 	Reports map[uint64]*Report
 	Ends    map[uint64]archive.Cursor
-	// Planned is the fence with which a restore is about to end the newest epoch, if that has entries.
+	// Planned is the stopper with which a restore is about to end the newest epoch, if that has entries.
 	Planned *archive.Segment
 	// Damaged holds the error of each report that is there and cannot be read.
 	Damaged map[uint64]error

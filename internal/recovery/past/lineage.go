@@ -29,7 +29,7 @@ func (h *History) CheckLineage(ctx context.Context) error {
 		return err
 	}
 	for _, report := range restores {
-		if report.Format < ReportFormat { // An earlier release leaves no fence.
+		if report.Format < ReportFormat { // An earlier release leaves no stopper.
 			continue
 		}
 		ended := report.Ended

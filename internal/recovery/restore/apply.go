@@ -107,8 +107,8 @@ func (r *Restore) fence(ctx context.Context) (nonce uint64, _ error) {
 	}
 	r.cfg.say("Ending epoch %d.", r.Ended.Epoch)
 	found := r.watcher.traces
-	fence := cmp.Or(r.history.Planned, &archive.Segment{After: found.End.Next, Fence: true})
-	if err := found.Chain(r.cfg.bucket(), found.Epoch).FenceWith(ctx, *fence); errors.Is(err, archive.ErrGrown) {
+	stopper := cmp.Or(r.history.Planned, &archive.Segment{After: found.End.Next, Stopper: true})
+	if err := found.Chain(r.cfg.bucket(), found.Epoch).FenceWith(ctx, *stopper); errors.Is(err, archive.ErrGrown) {
 		return 0, ErrAlive
 	} else if err != nil {
 		return 0, err

@@ -107,19 +107,19 @@ func TestARestoreFencesTheArchive(t *testing.T) {
 		r.Pass(time.Second)
 		r.checkpoint(t)
 		r.restore(t, from(backup))
-		if last := must(chain.Last(t.Context())); last == nil || !last.Fence {
+		if last := must(chain.Last(t.Context())); last == nil || !last.Stopper {
 			t.Errorf("the chain ends with %+v", last)
 		}
 	})
 }
 
-// beforeTheFence runs a function just before a segment is created.
-type beforeTheFence struct {
+// beforeTheStopper runs a function just before a segment is created.
+type beforeTheStopper struct {
 	bucket.Store
 	do func()
 }
 
-func (b beforeTheFence) Create(ctx context.Context, key string, body []byte) (string, error) {
+func (b beforeTheStopper) Create(ctx context.Context, key string, body []byte) (string, error) {
 	if strings.HasPrefix(key, layout.LogPrefix) {
 		b.do()
 	}
@@ -129,7 +129,7 @@ func (b beforeTheFence) Create(ctx context.Context, key string, body []byte) (st
 func TestARestoreThatLosesTheRaceForTheNextSegmentChangesNothing(t *testing.T) {
 	r := newRuin(t)
 	r.checkpoint(t)
-	plan := must(restore.Plan(t.Context(), on(beforeTheFence{r.store, func() { r.save(t, at(1)); r.archive(t) }}), toTheEnd))
+	plan := must(restore.Plan(t.Context(), on(beforeTheStopper{r.store, func() { r.save(t, at(1)); r.archive(t) }}), toTheEnd))
 	err := plan.Apply(t.Context(), restore.Options{})
 	if head, _, _ := layout.ReadHead(t.Context(), r.store); !errors.Is(err, restore.ErrAlive) || head.Epoch != 1 {
 		t.Errorf("got %v, and the head %+v", err, head)

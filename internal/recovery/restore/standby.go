@@ -17,7 +17,7 @@ import (
 
 // Promotion is a standby whose chain has been fenced.
 type Promotion struct {
-	// State is that at End, which the fence follows. The restore takes it over.
+	// State is that at End, which the stopper follows. The restore takes it over.
 	State *state.State
 	End   archive.Cursor
 	// Lossless is set if the cluster's own archive has been fenced, and the state has all of it.

@@ -173,7 +173,7 @@ func (r *Restore) follow(last tip, v *veteran) (tip, error) {
 	if err := r.applyAll(last.state, beyond); err != nil {
 		return last, err
 	}
-	r.planFence(last.state.View(), v.log)
+	r.planStopper(last.state.View(), v.log)
 	return last, nil
 }
 
@@ -218,19 +218,19 @@ func (r *Restore) applyAll(s *state.State, entries []state.Entry) error {
 	return nil
 }
 
-// planFence puts the entries of a log that the archive lacks into the fence, so that an undo can pass them, now or
+// planStopper puts the entries of a log that the archive lacks into the stopper, so that an undo can pass them, now or
 // later. If they do not fit there, they are restored all the same.
-func (r *Restore) planFence(latest *state.View, log *archive.Tail) {
+func (r *Restore) planStopper(latest *state.View, log *archive.Tail) {
 	found := &r.watcher.traces
 	entries, reaches := log.After(found.End.Last)
 	if found.End.Fenced || !reaches || !archive.Fits(entries) {
 		return
 	}
-	fence, err := archive.ComposeFence(latest, found.End.Cursor, entries)
+	stopper, err := archive.ComposeStopper(latest, found.End.Cursor, entries)
 	if err != nil { // The state has forgotten what became of the first of them.
 		return
 	}
-	found.End.Cursor = fence.Cursor
-	r.history.Planned = fence
-	r.history.Found.End, r.history.Ends[found.Epoch] = found.End, fence.Cursor
+	found.End.Cursor = stopper.Cursor
+	r.history.Planned = stopper
+	r.history.Found.End, r.history.Ends[found.Epoch] = found.End, stopper.Cursor
 }

@@ -95,7 +95,7 @@ func (s failingHead) Swap(ctx context.Context, key string, body []byte, etag str
 	return s.Store.Swap(ctx, key, body, etag)
 }
 
-func TestARestoreThatWasInterruptedAtItsFenceNeedsNoSurvivorAgain(t *testing.T) {
+func TestARestoreThatWasInterruptedAtItsStopperNeedsNoSurvivorAgain(t *testing.T) {
 	r := newRuin(t)
 	r.checkpoint(t)
 	r.leave(t, 1, r.unarchived(t, func() { r.save(t, at(1)) }))

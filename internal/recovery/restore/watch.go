@@ -28,7 +28,7 @@ var errLateLog = errors.New("a writer has only just left the end of its log in t
 // Watch is how a restore makes sure that the cluster has stopped. A bucket that stands still does not show that, since
 // writers go on saving when they cannot reach it. So each writer is asked too. Nor does a refused connection show it,
 // which may be a proxy's. So the bucket is watched until any writer that has stood still doubts its epoch. From then
-// on it confirms nothing before the archive has grown, and the restore's fence prevents that.
+// on it confirms nothing before the archive has grown, and the restore's stopper prevents that.
 //
 // Two looks are enough if the roll of the old writers shows as much.
 type Watch struct {

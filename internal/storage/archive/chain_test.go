@@ -139,18 +139,18 @@ func TestTheSecondWriterOfASegmentGetsTheFirst(t *testing.T) {
 	}
 }
 
-func TestEitherTheFenceOrAWriterTakesTheNextKey(t *testing.T) {
+func TestEitherTheStopperOrAWriterTakesTheNextKey(t *testing.T) {
 	for _, segments := range []int{0, 2} {
 		r := newRig(t, segments)
 		r.add(following(r.end(), 1))
 		if err := r.Fence(t.Context(), r.cursors[segments]); !errors.Is(err, ErrGrown) {
-			t.Errorf("a fence behind the end: %v", err)
+			t.Errorf("a stopper behind the end: %v", err)
 		}
 		r = newRig(t, segments)
 		if err := errors.Join(r.Fence(t.Context(), r.end()), r.Fence(t.Context(), r.end())); err != nil {
 			t.Fatal(err)
 		}
-		if got := r.extend(following(r.end(), 1)); !got.Fence {
+		if got := r.extend(following(r.end(), 1)); !got.Stopper {
 			t.Errorf("a writer got %+v", got)
 		}
 	}
@@ -167,7 +167,7 @@ func TestACreateOnAFreedKeyDoesNotCount(t *testing.T) {
 	}
 	// The first creates the key, and the second finds what the first has left there.
 	for range 2 {
-		if got := r.extend(following(r.cursors[1], 100)); !got.Fence {
+		if got := r.extend(following(r.cursors[1], 100)); !got.Stopper {
 			t.Errorf("a writer that was paused got %+v", got.Cursor)
 		}
 	}

@@ -11,11 +11,11 @@ import (
 
 // End is where a chain ends.
 type End struct {
-	// Cursor is that of the last segment which can be read and is no empty fence, or zero.
+	// Cursor is that of the last segment which can be read and is no empty stopper, or zero.
 	Cursor
 	// Unread, if set, says that a later segment was written and cannot be read. It is an ErrHole.
 	Unread error
-	// Next is what the next segment must follow, or what the fence does follow. After segments that could not be read,
+	// Next is what the next segment must follow, or what the stopper does follow. After segments that could not be read,
 	// it has the number of the last of those, and no checksum.
 	Next Cursor
 	// Fenced is set if a restore has ended the chain.
@@ -45,7 +45,7 @@ func (c Chain) EndBeyond(ctx context.Context, known uint64) (End, error) {
 		if err != nil {
 			return End{}, err
 		}
-		if !s.Fence {
+		if !s.Stopper {
 			end.Cursor = s.Cursor
 			break
 		}

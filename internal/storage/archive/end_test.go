@@ -63,7 +63,7 @@ func TestTheEndOfAChainThatOutgrowsItsReaderIsFound(t *testing.T) {
 	}
 }
 
-func TestAFenceBehindADamagedSegmentNeitherHidesItNorKeepsItFromBeingPutBack(t *testing.T) {
+func TestAStopperBehindADamagedSegmentNeitherHidesItNorKeepsItFromBeingPutBack(t *testing.T) {
 	r := newRig(t, 3)
 	sound, _, _ := r.Store.Get(t.Context(), r.Key(3))
 	r.replace(3, []byte("damaged"))
@@ -76,7 +76,7 @@ func TestAFenceBehindADamagedSegmentNeitherHidesItNorKeepsItFromBeingPutBack(t *
 			t.Fatal(err)
 		}
 	}
-	if got := r.extend(following(r.end(), 1)); !got.Fence {
+	if got := r.extend(following(r.end(), 1)); !got.Stopper {
 		t.Errorf("a writer got %+v", got)
 	}
 	r.replace(3, sound)

@@ -50,7 +50,7 @@ func checksum(key string, content []byte) uint64 {
 // encode returns the object for a key, and sets the segment's cursor.
 func (s *Segment) encode(key string, created int64) ([]byte, error) {
 	stored := &archivepb.Segment{
-		After: storedCursor(s.After), Created: created, Fence: s.Fence, MovesTo: s.MovesTo, Orders: s.Orders, Hash: s.Hash,
+		After: storedCursor(s.After), Created: created, Stopper: s.Stopper, MovesTo: s.MovesTo, Orders: s.Orders, Hash: s.Hash,
 		Entries: make([]*archivepb.Entry, len(s.Entries)),
 	}
 	if s.Resume != nil {
@@ -94,7 +94,7 @@ func decode(key string, object []byte) (*Segment, error) {
 	}
 	s := &Segment{
 		After: cursorOf(stored.GetAfter()), Mirrored: Mirrored{cursorOf(stored.GetMirrored().GetSource()), stored.GetMirrored().GetCheckpoint()},
-		Fence: stored.GetFence(), MovesTo: stored.GetMovesTo(), Orders: stored.GetOrders(), Hash: stored.GetHash(),
+		Stopper: stored.GetStopper(), MovesTo: stored.GetMovesTo(), Orders: stored.GetOrders(), Hash: stored.GetHash(),
 		Entries: make([]Entry, len(stored.GetEntries())),
 	}
 	if stored.GetResume() != nil {

@@ -8,7 +8,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
 
-// Next asks at once for so many segments behind a cursor, and returns those that follow it with no gap. The last may be a fence.
+// Next asks at once for so many segments behind a cursor, and returns those that follow it with no gap. The last may be a stopper.
 //
 // It returns none both at the chain's end and where the chain has been trimmed, damaged or written again, and cannot tell which.
 func (c Chain) Next(ctx context.Context, after Cursor, most int) (following []*Segment, _ error) {
@@ -23,7 +23,7 @@ func (c Chain) Next(ctx context.Context, after Cursor, most int) (following []*S
 			return following, nil
 		case err != nil:
 			return nil, err
-		case s.Fence:
+		case s.Stopper:
 			return append(following, s), nil
 		case s.After != after:
 			return following, nil
@@ -35,21 +35,21 @@ func (c Chain) Next(ctx context.Context, after Cursor, most int) (following []*S
 
 // FenceFrom ends a chain that may be growing, given a recent segment of it. Nothing is archived once it has returned nil.
 //
-// A distant process could lose the race for the next key for ever. So unless the lead is zero, it then puts a fence so many keys
-// ahead, at which the writers stop. They may stop sooner, so it still goes on until a fence follows the last segment.
+// A distant process could lose the race for the next key for ever. So unless the lead is zero, it then puts a stopper so many keys
+// ahead, at which the writers stop. They may stop sooner, so it still goes on until a stopper follows the last segment.
 func (c Chain) FenceFrom(ctx context.Context, last Cursor, lead int, movesTo string) error {
 	const leastWidth = 8
 	var ahead uint64
 	for {
-		stands, err := c.Extend(ctx, &Segment{After: last, Fence: true, MovesTo: movesTo})
+		stands, err := c.Extend(ctx, &Segment{After: last, Stopper: true, MovesTo: movesTo})
 		if err != nil {
 			return err
 		}
-		if stands.Fence && stands.Cursor.Number == last.Number+1 {
+		if stands.Stopper && stands.Cursor.Number == last.Number+1 {
 			return c.withdraw(ctx, ahead, stands.Cursor.Number)
 		}
 		if lead > 0 && ahead == 0 {
-			ahead, err = c.fenceAhead(ctx, last.Number+uint64(lead), movesTo)
+			ahead, err = c.putAhead(ctx, last.Number+uint64(lead), movesTo)
 			lead *= 2
 		}
 		if err != nil {
@@ -63,7 +63,7 @@ func (c Chain) FenceFrom(ctx context.Context, last Cursor, lead int, movesTo str
 			return errors.New("the archive goes on beyond a segment that is lost")
 		}
 		for _, s := range following {
-			if s.Fence {
+			if s.Stopper {
 				return c.withdraw(ctx, ahead, s.Cursor.Number)
 			}
 			last = s.Cursor
@@ -71,10 +71,10 @@ func (c Chain) FenceFrom(ctx context.Context, last Cursor, lead int, movesTo str
 	}
 }
 
-// fenceAhead returns the number, or zero if the chain has reached it already.
-func (c Chain) fenceAhead(ctx context.Context, number uint64, movesTo string) (uint64, error) {
-	fence := Segment{After: Cursor{Number: number - 1}, Fence: true, MovesTo: movesTo}
-	object, err := fence.encode(c.Key(number), unixNano(c.Store.Time()))
+// putAhead returns the number, or zero if the chain has reached it already.
+func (c Chain) putAhead(ctx context.Context, number uint64, movesTo string) (uint64, error) {
+	stopper := Segment{After: Cursor{Number: number - 1}, Stopper: true, MovesTo: movesTo}
+	object, err := stopper.encode(c.Key(number), unixNano(c.Store.Time()))
 	if err != nil {
 		return 0, err
 	}
@@ -85,9 +85,9 @@ func (c Chain) fenceAhead(ctx context.Context, number uint64, movesTo string) (u
 	return number, err
 }
 
-// withdraw deletes a fence that lies beyond the one that has ended the chain, so that the gap is not taken for a loss.
-func (c Chain) withdraw(ctx context.Context, ahead, fence uint64) error {
-	if ahead > fence {
+// withdraw deletes a stopper that lies beyond the one that has ended the chain, so that the gap is not taken for a loss.
+func (c Chain) withdraw(ctx context.Context, ahead, stopper uint64) error {
+	if ahead > stopper {
 		_ = c.Store.Delete(ctx, []string{c.Key(ahead)}) // The chain has ended either way.
 	}
 	return nil

@@ -55,7 +55,7 @@ func (c Chain) From(ctx context.Context, after uint64, end Cursor) iter.Seq2[*Se
 			yield(nil, err)
 			return
 		}
-		// A fence behind a segment that was damaged begins where that one does.
+		// A stopper behind a segment that was damaged begins where that one does.
 		numbers = slices.DeleteFunc(numbers, func(number uint64) bool { return number > end.Number })
 		first, err := c.find(ctx, numbers, after)
 		if err != nil {

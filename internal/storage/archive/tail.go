@@ -85,16 +85,16 @@ func ReadTail(ctx context.Context, store bucket.Store, writer uint64) (Tail, err
 	return tail, nil
 }
 
-// ComposeFence returns a fence that holds the last entries of an epoch. The view must be that of the last of them.
+// ComposeStopper returns a stopper that holds the last entries of an epoch. The view must be that of the last of them.
 //
-// They go into the fence, and not before it, since they may be uncommitted. One create then both chooses them and
+// They go into the stopper, and not before it, since they may be uncommitted. One create then both chooses them and
 // keeps the old writers from going on with others.
-func ComposeFence(view *state.View, after Cursor, entries []state.Entry) (*Segment, error) {
+func ComposeStopper(view *state.View, after Cursor, entries []state.Entry) (*Segment, error) {
 	s, err := Compose(view, after, nil, entries)
 	if err != nil {
 		return nil, err
 	}
-	s.Fence, s.Hash = true, view.Hash()
+	s.Stopper, s.Hash = true, view.Hash()
 	s.setCursor(0, 0)
 	return s, nil
 }

@@ -18,7 +18,7 @@ type Recall func(after, through uint64) (orders []*logpb.Order, all bool)
 // Trim deletes the segments that a replay from the state at an index does not need. It needs no fence, since such a
 // segment is never needed again.
 //
-// It keeps the chain's last segment, by which a writer or a restore finds the end, and a fence goes on fencing. It keeps
+// It keeps the chain's last segment, by which a writer or a restore finds the end, and a stopper goes on fencing. It keeps
 // the young ones (see minAge). And it first copies the orders out, which a restore from an older backup must repeat.
 // Those of a segment that cannot be read are recalled, and unless all can be, that object stays.
 func (c Chain) Trim(ctx context.Context, index uint64, recall Recall) error {

@@ -27,7 +27,7 @@ type Segment struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	After   *Cursor                `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
 	Created int64                  `protobuf:"fixed64,2,opt,name=created,proto3" json:"created,omitempty"`
-	Fence   bool                   `protobuf:"varint,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	Stopper bool                   `protobuf:"varint,3,opt,name=stopper,proto3" json:"stopper,omitempty"`
 	Resume  *Checkpoint            `protobuf:"bytes,4,opt,name=resume,proto3" json:"resume,omitempty"`
 	// Their indexes follow that of resume, or else that of after.
 	Entries       []*Entry       `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
@@ -83,9 +83,9 @@ func (x *Segment) GetCreated() int64 {
 	return 0
 }
 
-func (x *Segment) GetFence() bool {
+func (x *Segment) GetStopper() bool {
 	if x != nil {
-		return x.Fence
+		return x.Stopper
 	}
 	return false
 }
@@ -417,11 +417,11 @@ var File_keelson_archive_v1_segment_proto protoreflect.FileDescriptor
 
 const file_keelson_archive_v1_segment_proto_rawDesc = "" +
 	"\n" +
-	" keelson/archive/v1/segment.proto\x12\x12keelson.archive.v1\x1a\x19keelson/log/v1/jobs.proto\x1a\x1bkeelson/log/v1/roster.proto\"\xf0\x02\n" +
+	" keelson/archive/v1/segment.proto\x12\x12keelson.archive.v1\x1a\x19keelson/log/v1/jobs.proto\x1a\x1bkeelson/log/v1/roster.proto\"\xf4\x02\n" +
 	"\aSegment\x120\n" +
 	"\x05after\x18\x01 \x01(\v2\x1a.keelson.archive.v1.CursorR\x05after\x12\x18\n" +
-	"\acreated\x18\x02 \x01(\x10R\acreated\x12\x14\n" +
-	"\x05fence\x18\x03 \x01(\bR\x05fence\x126\n" +
+	"\acreated\x18\x02 \x01(\x10R\acreated\x12\x18\n" +
+	"\astopper\x18\x03 \x01(\bR\astopper\x126\n" +
 	"\x06resume\x18\x04 \x01(\v2\x1e.keelson.archive.v1.CheckpointR\x06resume\x123\n" +
 	"\aentries\x18\x05 \x03(\v2\x19.keelson.archive.v1.EntryR\aentries\x12-\n" +
 	"\x06orders\x18\x06 \x03(\v2\x15.keelson.log.v1.OrderR\x06orders\x12\x12\n" +

@@ -55,7 +55,7 @@ func (r *Recorder) Flush(ctx context.Context, store bucket.Store, view *state.Vi
 		return err
 	case last == nil:
 		resume = &archive.Checkpoint{Position: model.Position{Index: r.pending[0].Index - 1, Term: r.pending[0].Term}, Unformed: r.Unformed, Founded: r.Founded}
-	case last.Fence:
+	case last.Stopper:
 		return errors.New("a restore has ended the chain")
 	default:
 		after = last.Cursor

@@ -9,28 +9,28 @@ import (
 )
 
 // Parquet has checksums only for the insides of pages. A flipped bit in a page's header or in the
-// footer would give a wrong answer and no error. So a seal goes into the gap before the footer, which
+// footer would give a wrong answer and no error. So a checksum table goes into the gap before the footer, which
 // other readers never look at:
 //
-//	data | a CRC of each block of data | a CRC of all else from the data's end on | the data's length | sealMagic | footer
+//	data | a CRC of each block of data | a CRC of all else from the data's end on | the data's length | checksumsMagic | footer
 const (
-	blockBytes = 16 << 10
-	sealMagic  = "KPQSEAL1"
-	// sealEndBytes is the length of a seal after the blocks' CRCs.
-	sealEndBytes = crc32.Size + 8 + 8
+	blockBytes     = 16 << 10
+	checksumsMagic = "KPQSEAL1"
+	// checksumsEndBytes is the length of a checksum table after the blocks' CRCs.
+	checksumsEndBytes = crc32.Size + 8 + 8
 	// trailerBytes end a Parquet file: the length of the footer before them, and "PAR1".
 	trailerBytes = 8
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// sealer sums a file's data as it is written.
-type sealer struct {
+// summer sums a file's data as it is written.
+type summer struct {
 	length int64
 	sums   []byte
 }
 
-func (s *sealer) add(data []byte) {
+func (s *summer) add(data []byte) {
 	for len(data) > 0 {
 		filled := int(s.length % blockBytes)
 		if filled == 0 {
@@ -42,11 +42,11 @@ func (s *sealer) add(data []byte) {
 	}
 }
 
-// seal returns the end of a file, which holds all of its footer, with the seal put in.
-func (s *sealer) seal(end []byte) []byte {
+// finish returns the end of a file, which holds all of its footer, with the checksum table put in.
+func (s *summer) finish(end []byte) []byte {
 	footer := len(end) - int(footerLength(end))
 	s.add(end[:footer])
-	label := append(binary.LittleEndian.AppendUint64(nil, uint64(s.length)), sealMagic...)
+	label := append(binary.LittleEndian.AppendUint64(nil, uint64(s.length)), checksumsMagic...)
 	sum := binary.LittleEndian.AppendUint32(nil, checksum(s.sums, label, end[footer:]))
 	return slices.Insert(end, footer, slices.Concat(s.sums, sum, label)...)
 }
@@ -63,39 +63,39 @@ func checksum(parts ...[]byte) (sum uint32) {
 	return sum
 }
 
-// seal vouches for a file's data. The zero value is that of a file which has none.
-type seal struct {
+// checksums is the table that vouches for a file's data. The zero value is that of a file which has none.
+type checksums struct {
 	length int64
 	sums   []byte
 }
 
-// readSeal checks the footer. It is given a function that returns the file from an offset to its end.
-func readSeal(size int64, from func(offset int64) ([]byte, error)) (seal, error) {
+// readChecksums checks the footer. It is given a function that returns the file from an offset to its end.
+func readChecksums(size int64, from func(offset int64) ([]byte, error)) (checksums, error) {
 	trailer, err := from(size - trailerBytes)
 	if err != nil {
-		return seal{}, err
+		return checksums{}, err
 	}
-	sumsEnd := size - footerLength(trailer) - sealEndBytes
+	sumsEnd := size - footerLength(trailer) - checksumsEndBytes
 	end, err := from(sumsEnd)
-	if err != nil || string(end[sealEndBytes-len(sealMagic):sealEndBytes]) != sealMagic {
-		return seal{}, err
+	if err != nil || string(end[checksumsEndBytes-len(checksumsMagic):checksumsEndBytes]) != checksumsMagic {
+		return checksums{}, err
 	}
-	s := seal{length: int64(binary.LittleEndian.Uint64(end[crc32.Size:]))}
+	s := checksums{length: int64(binary.LittleEndian.Uint64(end[crc32.Size:]))}
 	if s.length <= 0 || s.length+blocksIn(s.length)*crc32.Size != sumsEnd {
-		return seal{}, errors.New("the file is damaged: its seal has the wrong length")
+		return checksums{}, errors.New("the file is damaged: its checksum table has the wrong length")
 	}
 	if s.sums, err = from(s.length); err != nil {
-		return seal{}, err
+		return checksums{}, err
 	}
 	s.sums = s.sums[:sumsEnd-s.length]
 	if checksum(s.sums, end[crc32.Size:]) != binary.LittleEndian.Uint32(end) {
-		return seal{}, errors.New("the file is damaged: its footer fails the checksum")
+		return checksums{}, errors.New("the file is damaged: its footer fails the checksum")
 	}
 	return s, nil
 }
 
 // check verifies an extent, which starts on a block and ends on one or beyond the data.
-func (s seal) check(e extent) error {
+func (s checksums) check(e extent) error {
 	for at := e.offset; at < min(e.end(), s.length); at += blockBytes {
 		block := e.data[at-e.offset : min(at+blockBytes, s.length)-e.offset]
 		if checksum(block) != binary.LittleEndian.Uint32(s.sums[at/blockBytes*crc32.Size:]) {

@@ -12,10 +12,10 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// HasSeal reports whether checksums cover all of the file.
-func (r *Reader) HasSeal() bool { return r.object.seal.length > 0 }
+// HasChecksums reports whether checksums cover all of the file.
+func (r *Reader) HasChecksums() bool { return r.object.checksums.length > 0 }
 
-// crossCheck stands in for a seal in the files of the first two releases. They say twice whatever
+// crossCheck stands in for a checksum table in the files of the first two releases. They say twice whatever
 // a reader relies on, so one flipped bit makes the two copies disagree.
 func (r *Reader) crossCheck(ctx context.Context, size int64) error {
 	file, err := parquet.OpenFile(&r.object.tail, size, parquet.SkipMagicBytes(true), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
