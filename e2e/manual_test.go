@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"net/http"
 	"os"
+	"os/exec"
 	"path"
 	"path/filepath"
 	"regexp"
@@ -28,7 +29,7 @@ import (
 var planningPages = []string{"operating/deploy.md", "operating/sizing.md", "operating/writers.md"}
 
 // onlyLooks matches the commands that may be repeated until the cluster has got as far as the page says.
-var onlyLooks = regexp.MustCompile(`^keelson (query|status|usage|standby$|files|history|audit|job deletes|member safe-to-stop|policy$|upgrade$)|^curl .*/(query|readyz|metrics)\b`)
+var onlyLooks = regexp.MustCompile(`^keelson (query|status|usage|standby$|files|history|audit|job deletes|member safe-to-stop|policy$|upgrade$)|^curl .*/(query|readyz|metrics|report|tally/logins)\b`)
 
 // newYear is the table wind that many of the pages begin with.
 var newYear = []point{
@@ -40,6 +41,7 @@ var newYear = []point{
 // scenes has each page with a transcript, and brings about the situation that the page is about.
 var scenes = map[string]func(*stage){
 	"start.md":                       (*stage).open,
+	"reference/specs-and-values.md":  (*stage).openForTally,
 	"operating/clocks.md":            (*stage).open,
 	"operating/energy.md":            (*stage).open,
 	"operating/grace-and-horizon.md": (*stage).open,
@@ -268,6 +270,21 @@ func (s *stage) openForRehearsal() {
 		s.actual = append(s.actual, strconv.Itoa(firstPort+i), strconv.Itoa(int(port)))
 	}
 	s.run(regexp.MustCompile("(?s)```sh\n(.*?)```").FindStringSubmatch(s.page)[1]).expect(s.t, 0)
+}
+
+// openForTally starts only a bucket, and puts the example database on the shell's path.
+func (s *stage) openForTally() {
+	free, release, err := local.ReservePorts(1)
+	s.check(err)
+	s.t.Cleanup(release)
+	s.layOut(local.Config{Writers: 1})
+	s.check(s.StartBucket(s.ctx()))
+	s.actual = append(s.actual, "7501", strconv.Itoa(int(free[0])))
+	build := exec.CommandContext(s.t.Context(), "go", "-C", "../examples/tally", "build", "-o", s.shell.dir)
+	if out, err := build.CombinedOutput(); err != nil {
+		s.t.Fatalf("%v: %s", err, out)
+	}
+	s.run("PATH=$PATH:$PWD")
 }
 
 func (s *stage) kill(names ...string) {

@@ -39,3 +39,18 @@ Inside the node, an executor now has the type `model.Streamer`. Package `guard` 
 If a proxy hides a hang-up, no node can tell the first attempt from a slow one whose client still waits. It is then concurrent with whatever the client
 sends next, and either order is linearizable. What Keelson adds is the bound of 15 s, which the log enforces. So this is a limit in the promises, and
 `TestAWriteWhoseHangUpIsHiddenLandsWithinItsTimeoutOrNever` holds a write up before and after its reservation, on both sides of the bound.
+
+## What specs and values cost
+
+Three runs each, on three shared cores. Decoding the example's JSON takes nearly all of a rollup's time, so a spec's cost is within the noise.
+
+| `BenchmarkSpec` in the example: a rollup of one file | 100 events | A million |
+|---|---|---|
+| With no spec | 0.16–0.20 ms | 1.8–2.2 s |
+| With the rollup's spec | 0.19–0.21 ms | 1.8–2.2 s |
+| Behind a delete that has one | 0.19–0.20 ms | 1.9–2.2 s |
+
+| `BenchmarkValues`, without the log | Among 10 keys | Among 4,096 |
+|---|---|---|
+| Setting one, and making the patch for readers | 45–52 µs | 111–126 µs |
+| Getting one | 0.34–0.36 µs | 0.45–0.58 µs |
