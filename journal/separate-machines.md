@@ -188,3 +188,8 @@ Both tiers were 16 to 18 s late, and no value was wrong. We repeated those two f
 
 With 397 readers, save p99 was 29 to 138 ms in calm. With the leader's zone cut off it was 1.3 s in the 10 s of the failover, and then 202 to 304 ms. The return cost no election, and rows of 10 s cannot tell whether it took under 5 s.
 One term was lost to silence a second after the writers started. None of 4,171,596 answers was wrong. [fleet-tails.md](fleet-tails.md) explains the earlier figures.
+
+## Questions that one machine leaves at level 7
+
+1. Do seven writers hold 10 million points and series a second through the loss of the leader's zone? One machine of 32 cores holds 7 million with five writers, and has no cores left for more.
+2. What does a promotion lose when the link between the regions is a real one? On one machine that link is a proxy, which delays requests but has no congestion window and no dead connections.
