@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -29,6 +31,9 @@ const (
 	lateEvery, lateSeconds = 9, 150
 	// Another sender offers modestShare of what fits throughout.
 	modestShare = 0.05
+	// A sender's kernel takes so much of a post before the writer has read any. By default it would copy all of each
+	// refused one, on the cores that all senders share here.
+	sendBuffer = 128 << 10
 )
 
 // scarce makes each resource the one that runs out first.
@@ -55,6 +60,8 @@ func (r *run) overload(ctx context.Context) error {
 		return err
 	}
 	p, modest := r.newPoster(leader, "overload"), r.newPoster(leader, "modest")
+	defer p.writer.gateways.CloseIdleConnections()
+	defer modest.writer.gateways.CloseIdleConnections()
 	fits := float64(r.StoreLimit)
 	if p.tables = spreadTime * r.StoreLimit; fits == 0 {
 		fits = p.findLimit(ctx)
@@ -84,6 +91,7 @@ func (r *run) overload(ctx context.Context) error {
 	}
 	row.add("fits_points_per_s", fits*turbines.PointsPerPost)
 	row.add("saved_percent_of_fits", 100*(during.wait().savedPerSecond()+other.wait().savedPerSecond())/fits)
+	row.ms("senders_behind_p99", during.lags().quantile(0.99))
 	row.latency("saved", during.latencies(saved))
 	row.count("refused", int64(during.latencies(refused).count()))
 	row.latency("refused", during.latencies(refused))
@@ -110,9 +118,22 @@ func (r *run) overload(ctx context.Context) error {
 }
 
 func (r *run) newPoster(writer Node, table string) *poster {
-	p := &poster{writer: writer.(*keelsonNode), feed: r.feedOf(table), doubted: map[int]bool{}}
+	own := *writer.(*keelsonNode)
+	own.token = cmp.Or(own.token, table) // A writer tells senders apart by their tokens, even if it asks for none.
+	own.gateways = own.gateways.Clone()
+	own.gateways.DialContext = dialWithSendBuffer
+	p := &poster{writer: &own, feed: r.feedOf(table), doubted: map[int]bool{}, composing: make(chan struct{}, runtime.GOMAXPROCS(0))}
 	p.feed.Start = time.Now().Add(-time.Hour).Truncate(time.Hour).UnixNano()
 	return p
+}
+
+func dialWithSendBuffer(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	_ = conn.(*net.TCPConn).SetWriteBuffer(sendBuffer) // fails only on a closed connection
+	return conn, nil
 }
 
 // uploads returns how many a store with a limit has been sent.
@@ -139,6 +160,9 @@ type poster struct {
 	feed   turbines.Feed
 	// tables is zero if all posts go to the feed's own.
 	tables, sent int
+	// composing has an element for each new post whose text is being made. Senders that lack the cores for that
+	// fall behind, and do not starve those that are sending.
+	composing chan struct{}
 
 	mu sync.Mutex
 	// unsaved holds the posts that are to be sent again, oldest first.
@@ -148,36 +172,39 @@ type poster struct {
 	doubted map[int]bool
 }
 
-// attempt is a post by its number, and when it may be sent.
+// attempt is a post by its number, and when it may be sent. Its text is nil until it has been sent once.
 type attempt struct {
 	post int
+	text []byte
 	due  time.Time
 }
 
-// next returns the number of the post to send now.
-func (p *poster) next() (post int) {
+// next returns the post to send now.
+func (p *poster) next() (post attempt) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.unsaved) > 0 && time.Now().After(p.unsaved[0].due) {
-		post, p.unsaved = p.unsaved[0].post, p.unsaved[1:]
+		post, p.unsaved[0] = p.unsaved[0], attempt{}
+		p.unsaved = p.unsaved[1:]
 		return post
 	}
 	p.sent++
-	return p.sent - 1
+	return attempt{post: p.sent - 1}
 }
 
-func (p *poster) note(post int, was outcome) {
+func (p *poster) note(a attempt, was outcome) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if was == saved {
 		p.saved++
-		delete(p.doubted, post)
+		delete(p.doubted, a.post)
 		return
 	}
 	if was == failed {
-		p.doubted[post] = true
+		p.doubted[a.post] = true
 	}
-	p.unsaved = append(p.unsaved, attempt{post, time.Now().Add(senderPause)})
+	a.due = time.Now().Add(senderPause)
+	p.unsaved = append(p.unsaved, a)
 }
 
 // offer is the posts of one stretch at one rate.
@@ -191,7 +218,7 @@ type offer struct {
 // answer is what became of a post. Its times are from the start of the offer.
 type answer struct {
 	outcome
-	due, answered time.Duration
+	due, sent, answered time.Duration
 }
 
 // findLimit returns the most posts a second that were saved on the way up.
@@ -214,7 +241,15 @@ func (p *poster) offer(ctx context.Context, rate float64, length time.Duration) 
 		a.due = time.Duration(float64(i) / rate * float64(time.Second))
 		machine.Sleep(ctx, time.Until(o.began.Add(a.due)))
 		post := p.next()
+		if post.text == nil {
+			p.composing <- struct{}{}
+		}
+		a.sent = time.Since(o.began)
 		o.pending.Go(func() {
+			if post.text == nil {
+				post.text = p.compose(post.post)
+				<-p.composing
+			}
 			a.outcome = p.send(ctx, post)
 			p.note(post, a.outcome)
 			a.answered = time.Since(o.began)
@@ -231,14 +266,18 @@ func (p *poster) feedOf(post int) turbines.Feed {
 	return feed
 }
 
-func (p *poster) send(ctx context.Context, number int) outcome {
+func (p *poster) compose(number int) []byte {
 	feed, post := p.feedOf(number), turbines.Post{Gateway: number % p.feed.Gateways, Second: number / p.feed.Gateways, Due: int64(number)}
 	if post.Gateway%lateEvery > 0 {
 		post.Second += lateSeconds
 	}
+	return feed.AppendPost(make([]byte, 0, postBytes(feed)), post)
+}
+
+func (p *poster) send(ctx context.Context, a attempt) outcome {
 	ctx, cancel := context.WithTimeout(ctx, senderPatience)
 	defer cancel()
-	err := p.writer.Write(ctx, feed.AppendPost(make([]byte, 0, postBytes(feed)), post))
+	err := p.writer.Write(ctx, a.text)
 	if status, ok := errors.AsType[*statusError](err); ok && status.code == http.StatusTooManyRequests {
 		return refused
 	} else if err != nil {
@@ -278,6 +317,15 @@ func (o *offer) latencies(of outcome) *samples {
 		if a.outcome == of {
 			s.add(a.answered - a.due)
 		}
+	}
+	return &s
+}
+
+// lags returns how late the posts were begun. Their latencies include that, so it shows whether the senders had the cores.
+func (o *offer) lags() *samples {
+	var s samples
+	for _, a := range o.posts {
+		s.add(a.sent - a.due)
 	}
 	return &s
 }
