@@ -22,7 +22,7 @@ type discards struct {
 	cores model.Cores
 
 	mu sync.Mutex
-	// paidUntil is when the ration will have covered all that was read.
+	// paidUntil is when the ration will have covered all that was refused.
 	paidUntil time.Time
 }
 
@@ -34,20 +34,19 @@ func (d *discards) finish(r *http.Request, failure error) {
 	}
 }
 
-// take is given a negative length if that is not known.
+// take charges for a body even if that stays unread. So none is read during a flood, where a few would help nobody.
+// It is given a negative length if that is not known.
 func (d *discards) take(length int64) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := time.Now()
-	owed := max(d.paidUntil.Sub(now), 0)
-	if owed > discardLead {
-		return false
-	}
 	if length < 0 {
 		length = usualBodyBytes
 	}
-	d.paidUntil = now.Add(owed + time.Duration(min(length, maxBodyBytes))*time.Second/discardPerCore/time.Duration(d.cores.Size()))
-	return true
+	owed := max(d.paidUntil.Sub(now), 0)
+	cost := time.Duration(min(length, maxBodyBytes)) * time.Second / discardPerCore / time.Duration(d.cores.Size())
+	d.paidUntil = now.Add(min(owed+cost, 2*discardLead))
+	return owed <= discardLead
 }
 
 // discardBuffers are larger than that of io.Discard. Each read is a system call.

@@ -29,8 +29,12 @@ func TestRefusedBodiesAreReadOnlyWithinARation(t *testing.T) {
 		if got := read(ration, errNoRoom); got != ration*seconds {
 			t.Errorf("within the ration, %d of %d bodies were read", got, ration*seconds)
 		}
-		if got := read(10*ration, errNoRoom); got < ration*seconds || got > ration*(seconds+1)+1 {
-			t.Errorf("of a flood, %d bodies were read, where %d a second are allowed", got, ration)
+		if got := read(10*ration, errNoRoom); got < ration || got > ration*5/4+1 {
+			t.Errorf("of a flood, %d bodies were read, where only the first second's ration of %d is allowed", got, ration)
+		}
+		time.Sleep(discardLead)
+		if got := read(ration, errNoRoom); got != ration*seconds {
+			t.Errorf("after the flood, %d of %d bodies were read", got, ration*seconds)
 		}
 		if got := read(10*ration, errLongBody); got != 10*ration*seconds {
 			t.Errorf("%d of %d bodies were read whose clients must learn not to send them again", got, 10*ration*seconds)
