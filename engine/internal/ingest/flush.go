@@ -64,6 +64,9 @@ func (f *flusher) build(ctx context.Context, draft txn.Draft, writes []write) (c
 		objects[i].unsynced = unsynced
 	}
 	assign(uploads, writes)
+	if timed.floods {
+		ctx = model.WithTurn(ctx, floodTurn)
+	}
 	if leftOut := f.sendAll(ctx, objects, uploads, writes); len(leftOut) > 0 {
 		return change, txn.LeftOut(leftOut)
 	}

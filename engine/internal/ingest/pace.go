@@ -7,7 +7,7 @@ import (
 )
 
 // The bucket charges for each file, and a flush makes one for each of its tables. So a writer pauses between flushes, to
-// let writes share files. It gathers three kinds of write apart, so that none waits out a pause that another has earned.
+// let writes share files. It gathers four kinds of write apart, so that none waits out a pause that another has earned.
 const (
 	// A lone write has a few tables, which lately had no two writes at once. A pause would gather nothing for it.
 	lone = iota
@@ -15,6 +15,8 @@ const (
 	full
 	// A sparse write is any other.
 	sparse
+	// A flood is the writes of senders that hold others up, whatever their tables.
+	flood
 
 	kinds
 )
@@ -35,6 +37,7 @@ var paces = [kinds]pace{
 	lone:   {least: 20 * time.Millisecond},
 	full:   {least: 100 * time.Millisecond, perTable: 25 * time.Millisecond},
 	sparse: {perTable: 100 * time.Millisecond},
+	flood:  {least: 100 * time.Millisecond, perTable: 25 * time.Millisecond},
 }
 
 func (p pace) after(tables int) time.Duration {
@@ -58,6 +61,8 @@ func (s *sharing) enter(now time.Time, w write) (kind int) {
 		shared = shared || now.Sub(slot.last) < sharedMemory
 	}
 	switch {
+	case w.floods:
+		return flood
 	case !shared:
 		return lone
 	case w.bytes-requestBytes >= fileBytes*len(w.tables):

@@ -30,6 +30,7 @@ var errBucketBusy = model.Refuse(model.Overloaded, "this writer has more files t
 type flushQueue struct {
 	flush    func([]write)
 	uploader *uploader
+	room     *room
 	memory   model.Memory
 
 	mu      sync.Mutex
@@ -45,11 +46,13 @@ type flushQueue struct {
 
 // gathering is the writes of one kind's next flush.
 type gathering struct {
-	pace    pace
+	kind    int
 	pausing bool
-	writes  []write
-	bytes   int
-	tables  map[string]bool
+	// limit is how many bytes end its pause.
+	limit  int64
+	writes []write
+	bytes  int
+	tables map[string]bool
 	// oldest is when the first of the writes came.
 	oldest time.Time
 }
@@ -65,10 +68,10 @@ func (g *gathering) lacks(w write) (tables int) {
 }
 
 func newFlushQueue(f *flusher) *flushQueue {
-	q := &flushQueue{flush: f.flush, uploader: &f.uploader, memory: f.catalog.Resources().Memory(model.IngestMemory)}
-	for kind, pace := range paces {
-		q.synced[kind] = gathering{pace: pace, tables: map[string]bool{}}
-		q.unsynced[kind] = gathering{pace: pace, tables: map[string]bool{}}
+	q := &flushQueue{flush: f.flush, uploader: &f.uploader, room: f.room, memory: f.catalog.Resources().Memory(model.IngestMemory)}
+	for kind := range kinds {
+		q.synced[kind] = gathering{kind: kind, tables: map[string]bool{}}
+		q.unsynced[kind] = gathering{kind: kind, tables: map[string]bool{}}
 	}
 	return q
 }
@@ -109,7 +112,7 @@ func (q *flushQueue) add(w write) error {
 	}
 	if !g.pausing {
 		q.startAndPause(g)
-	} else if int64(g.bytes) >= min(flushBytes, q.memory.Size()/flushFraction) {
+	} else if int64(g.bytes) >= min(g.limit, q.memory.Size()/flushFraction) {
 		q.start(g)
 	}
 	return nil
@@ -121,7 +124,7 @@ func (q *flushQueue) gatheringFor(now time.Time, w write) *gathering {
 	if w.noSync {
 		byKind = &q.unsynced
 	}
-	if byKind[full].lacks(w) == 0 { // Those files are paid for.
+	if kind != flood && byKind[full].lacks(w) == 0 { // Those files are paid for.
 		kind = full
 	}
 	return &byKind[kind]
@@ -139,12 +142,22 @@ func (q *flushQueue) fits(g *gathering, now time.Time, added int) bool {
 		unsent = max(unsent, q.startedTables)
 	}
 	ahead := len(g.tables) + min(unsent, added)
-	before, _ := q.uploader.objects.UploadWait(ahead)
-	after, _ := q.uploader.objects.UploadWait(ahead + added)
+	before, _ := q.uploadWait(g, ahead)
+	after, _ := q.uploadWait(g, ahead+added)
 	if len(g.tables) == 0 && before <= throttledPause { // It would have to wait out the pause anyway.
 		return true
 	}
 	return before <= shortWait || now.Sub(g.oldest)+after <= longestWait
+}
+
+// uploadWait estimates how long the last of so many files of a flush would wait in the node's queue.
+func (q *flushQueue) uploadWait(g *gathering, files int) (wait time.Duration, throttled bool) {
+	wait, throttled = q.uploader.objects.UploadWait(files)
+	if _, flooding := q.room.pauseOfFloods(); flooding && g.kind != flood {
+		ofFloods, _ := q.uploader.objects.UploadWait(0)
+		wait = min(wait, 2*(wait-ofFloods)) // A flood has only every second turn.
+	}
+	return wait, throttled
 }
 
 // startAndPause needs the lock.
@@ -152,8 +165,12 @@ func (q *flushQueue) startAndPause(g *gathering) {
 	if g.pausing = len(g.writes) > 0; !g.pausing {
 		return
 	}
-	pause := g.pace.after(len(g.tables))
-	if wait, throttled := q.uploader.objects.UploadWait(len(g.tables)); throttled {
+	pause := paces[g.kind].after(len(g.tables))
+	if g.limit = flushBytes; g.kind == flood {
+		longer, _ := q.room.pauseOfFloods()
+		pause, g.limit = max(pause, longer), flushBytes*int64(max(1, longer/paces[flood].least))
+	}
+	if wait, throttled := q.uploadWait(g, len(g.tables)); throttled {
 		pause = max(pause, min(wait, throttledPause))
 	}
 	tasks.After(pause, func() {

@@ -31,6 +31,8 @@ type room struct {
 	held    int64
 	senders map[sender]*share
 	outside outside
+	// shared is when it last had several senders.
+	shared time.Time
 	// These are the steps that are under way, oldest first.
 	arrivals, waits []*ticket
 	flushes         []*flushing
@@ -38,7 +40,10 @@ type room struct {
 
 // share is what one sender holds.
 type share struct {
-	bytes int64
+	bytes  int64
+	writes int
+	// flooded is when it was last seen to flood.
+	flooded time.Time
 	// inLine has an element for each of its writes that waits for a core, or has one, and atMemory for the one that waits for memory.
 	inLine, atMemory chan struct{}
 }
@@ -106,6 +111,7 @@ func (r *room) seat(now time.Time, t *ticket, bytes int64) error {
 	}
 	t.share, t.bytes, t.ended = r.senders[t.sender], bytes, false
 	t.share.bytes += bytes
+	t.share.writes++
 	if r.charge(t, bytes); !inside {
 		r.moveOutside(t)
 	}
@@ -120,7 +126,8 @@ func (r *room) unseat(t *ticket) {
 	if t.ended = true; r.outside.ticket == t {
 		r.outside.ticket = nil
 	}
-	if t.share.bytes -= t.bytes; t.share.bytes == 0 {
+	t.share.bytes -= t.bytes
+	if t.share.writes--; t.share.writes == 0 {
 		delete(r.senders, t.sender)
 	}
 }

@@ -93,9 +93,11 @@ func (t *ticket) timeWait() (end func()) {
 // flushing is one attempt to encode and upload some writes.
 type flushing struct {
 	tickets []*ticket
+	floods  bool
 	began   time.Time
 	// stored is the size of its files, once they have been encoded.
-	stored int
+	stored  int
+	encoded time.Time
 	// overtaken is set once a later flush that is as large has taken under half its time. No queue or narrow link does that.
 	overtaken, overdue bool
 }
@@ -104,7 +106,7 @@ type flushing struct {
 func (r *room) timeFlush(writes []write) *flushing {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	f := &flushing{began: time.Now()}
+	f := &flushing{began: time.Now(), floods: slices.ContainsFunc(writes, func(w write) bool { return w.floods })}
 	for _, w := range writes {
 		if w.ticket != nil {
 			f.tickets = append(f.tickets, w.ticket)
@@ -117,6 +119,7 @@ func (r *room) timeFlush(writes []write) *flushing {
 func (r *room) noteEncoded(f *flushing, objects []tableObject) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	f.encoded = time.Now()
 	for _, object := range objects {
 		f.stored += len(object.Body)
 	}

@@ -56,7 +56,7 @@ func (c *call) run(ctx context.Context) (bucket.Reply, error) {
 	c.request.Moved, c.ended = cmp.Or(c.request.Moved, new(atomic.Int64)), machine.NewQueue[*attempt](c.runtime, math.MaxInt)
 	c.inspect(func(q *queue, _ time.Time) {
 		c.calls++
-		c.number, c.flow = c.calls, q.open(c.class, directionOf(c.request.Op), c.tableOf(c.request))
+		c.number, c.flow = c.calls, q.open(c.class, directionOf(c.request.Op), c.tableOf(ctx, c.request))
 	})
 	defer c.leave()
 	for {

@@ -191,7 +191,9 @@ func (e notApplied) Unwrap() error { return e.error }
 
 func (v view) Time() time.Time { return v.client.Time() }
 
-func (v view) tableOf(r bucket.Request) string { return cmp.Or(v.table, path.Dir(r.Key)) }
+func (v view) tableOf(ctx context.Context, r bucket.Request) string {
+	return cmp.Or(v.table, model.TurnOf(ctx), path.Dir(r.Key))
+}
 
 // Do implements bucket.Client.
 func (v view) Do(ctx context.Context, r bucket.Request) (bucket.Reply, error) {
