@@ -33,6 +33,10 @@ The model sends one cluster all points and another only a scope's, and compares 
 - No row leaked, but a message did. A refusal for expired points quoted the instants of the table's first and last such point, which may be another farm's. The first guess was that those came from the rollup's files. They come from the raw table's record of what has expired. A scope is now told whole windows.
 - The first limit on tables listed the catalog from within the parser. That holds a core, and the listing waits for one, so eight requests at once stopped each other. The door now notes its need, and the text is read again.
 
+A second tester found that a type told a time. A scope's names came from its rows in the files that touch the statement's range, and a file spans every farm's rows.
+So `mean(state)` was refused as a string up to another farm's last point in that file, and was empty after it. The model had missed this, since none of its statements had a range with no point of the scope.
+To go by the rows in the range would have needed a cache by range, and would still differ from a cluster with one farm, whose types are of all time. Each name in a statement now has its types of all time.
+
 ## The limit on tables
 
 The sketch had each table's record keep its creator. That needs a new level and a new field, and a token under a new name would start from zero. Counting the tables that match the token's patterns needs neither.

@@ -174,8 +174,11 @@ func (s *selection) namesOf(ctx context.Context, l *level, table string) (names.
 	if !l.hasWildcard {
 		declared, err := s.names.Schema(ctx, s.snapshot, table, l.reach)
 		looksFurther := slices.ContainsFunc(l.tested, func(name string) bool { return declared[name] == 0 })
-		if err != nil || !looksFurther {
-			return declared, err
+		if err != nil {
+			return nil, err
+		}
+		if !looksFurther {
+			return declared, s.names.Settle(ctx, s.snapshot, table, declared, l.named)
 		}
 	}
 	return s.names.Schema(ctx, s.snapshot, table, model.AllTime())

@@ -198,6 +198,18 @@ func TestARefusalTellsAScopeNoTimeOfAnothersPoint(t *testing.T) {
 	c.within(model.Scope{Tags: map[string]string{"farm": "north"}}).refuses("SELECT median(kw) FROM m", "from 1970-01-01T00:00:00Z to 1970-01-01T00:59:59.999999999Z")
 }
 
+// A file that holds both farms' points spans the times of both.
+func TestTheTypeOfAFieldTellsAScopeNoTimeOfAnothersPoint(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.write(`m,farm=north state="run",kw=1 1000`, "m,farm=south other=1 5000")
+	north := c.within(model.Scope{Tags: map[string]string{"farm": "north"}})
+	for _, from := range []string{"2s", "5s", "6s", "1000h"} {
+		north.refuses("SELECT mean(state) FROM m WHERE time >= "+from, "is a string")
+		north.answers("SELECT mean(other), mean(kw) FROM m WHERE time >= "+from, "")
+	}
+}
+
 // The key of an adopted file or of another program's often has the name of its farm.
 func TestAFileThatCannotBeReadIsNotNamedToAScope(t *testing.T) {
 	t.Parallel()

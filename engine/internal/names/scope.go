@@ -3,6 +3,8 @@ package names
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
@@ -36,6 +38,36 @@ func (x *Index) scopedSchema(ctx context.Context, snapshot *query.Snapshot, tabl
 		}
 	}
 	return schema, err
+}
+
+// Settle gives some names of a span's Schema every kind that the scope has had for them at any time. A file's span also
+// goes by the rows of other series, so a kind that showed only in the files of a span would tell when those have points.
+func (x *Index) Settle(ctx context.Context, snapshot *query.Snapshot, table string, schema Schema, named []string) error {
+	if !confinesSeries(snapshot) {
+		return nil
+	}
+	all, described := describedNames(snapshot.State(), table)
+	possible := all.only(named)
+	enough := func(found Schema) bool { return described && found.told().covers(possible) }
+	if enough(schema) {
+		return nil
+	}
+	found, err := x.searchScope(ctx, snapshot, table, model.AllTime(), enough)
+	if found.guess(); described {
+		named = slices.Collect(maps.Keys(possible)) // Only hidden rows have the others.
+	}
+	schema.Include(found.only(named))
+	return err
+}
+
+func (s Schema) only(named []string) Schema {
+	kept := Schema{}
+	for _, name := range named {
+		if s[name] != 0 {
+			kept[name] = s[name]
+		}
+	}
+	return kept
 }
 
 // describedNames returns all that a table has, if its replicated schema tells that.
