@@ -43,7 +43,7 @@ func (c *canaries) stock(ctx context.Context) {
 		change := model.Change{ID: newID()}
 		for range canaryStock {
 			at = at.Add(-slot)
-			change.Add = append(change.Add, newFile(random, c.table, "s", spanAround(at.UnixNano(), slot)))
+			change.Add = append(change.Add, c.traffic.freshFile(random, c.table, at))
 		}
 		if _, _, err := c.commit(ctx, change, turn, eagerPatience); err != nil {
 			return

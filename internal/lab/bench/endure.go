@@ -11,7 +11,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/machine"
 )
 
-// endure is the long run. Every table but the widest rollup expires, so whatever still grows is a leak.
+// endure is the long run, with series that churn and a standby. Every table but the widest rollup expires, so whatever still grows is a leak.
 func (r *run) endure(ctx context.Context) error {
 	if err := errors.Join(r.startFarm(ctx), r.keepLittle(ctx)); err != nil {
 		return err
@@ -22,18 +22,53 @@ func (r *run) endure(ctx context.Context) error {
 			return err
 		}
 	}
+	p := &pulse{}
+	if err := r.startPods(ctx, p); err != nil {
+		return err
+	}
+	var standby *region
+	if first, ok := r.cluster.(*localCluster); ok {
+		var err error
+		standby, err = r.openRegion(ctx, first, p.noteMirrored)
+		defer standby.close()
+		if err == nil {
+			err = p.awaitMirrored(ctx, time.Now())
+		}
+		if err != nil {
+			return err
+		}
+	}
 	r.background.Go(func() { f.showDashboards(ctx, f.askInfluxQL) })
 	faults := r.possibleFaults()
 	return r.underLoad(ctx, r.Pace, func(l *load) error {
 		for turn, end := 0, time.Now().Add(r.Duration); ; turn++ {
 			err := f.stretch(ctx, l, "endure", func(f *farm, ctx context.Context, row *Row) error {
-				return f.weather(ctx, row, faults[turn%len(faults)])
+				began := time.Now()
+				defer p.forget(began)
+				if err := f.weather(ctx, row, faults[turn%len(faults)]); err != nil || standby == nil {
+					return err
+				}
+				return standby.addTo(ctx, row, p, began)
 			})
 			if r.forgetExpired(); err != nil || time.Now().After(end) {
 				return err
 			}
 		}
 	})
+}
+
+// addTo waits until the standby has all that is confirmed, and adds its size, its mirror's memory and its lag since a time.
+func (g *region) addTo(ctx context.Context, row *Row, p *pulse, since time.Time) error {
+	until := time.Now()
+	if err := p.awaitMirrored(ctx, until); err != nil {
+		return err
+	}
+	row.mib("standby", diskUsed(g.standby.Bucket.Data))
+	row.latency("standby_lag", p.lags(since, until))
+	if used := usageOf(Process{PID: g.standby.Mirror.PID()}); used != nil {
+		row.mib("mirror_memory", used.memory)
+	}
+	return nil
 }
 
 func (r *run) possibleFaults() []Fault {

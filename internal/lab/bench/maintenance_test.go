@@ -3,6 +3,7 @@ package bench
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"os/exec"
@@ -53,8 +54,10 @@ func TestEachWayToGetARowWrongIsCaught(t *testing.T) {
 type spoiling struct {
 	Local
 	spoil func(lines []byte) []byte
-	once  sync.Once
-	first []byte
+	// having, if set, passes over the writes that lack it.
+	having []byte
+	once   sync.Once
+	first  []byte
 }
 
 func (s *spoiling) Start(ctx context.Context, setup Setup, f Fault) (Cluster, error) {
@@ -69,9 +72,11 @@ func (s *spoiling) Start(ctx context.Context, setup Setup, f Fault) (Cluster, er
 
 func (s *spoiling) RoundTrip(request *http.Request) (*http.Response, error) {
 	lines, _ := io.ReadAll(request.Body)
-	s.once.Do(func() { s.first = bytes.Clone(lines) })
-	if bytes.Equal(lines, s.first) {
-		lines = s.spoil(lines)
+	if bytes.Contains(lines, s.having) {
+		s.once.Do(func() { s.first = bytes.Clone(lines) })
+		if bytes.Equal(lines, s.first) {
+			lines = s.spoil(lines)
+		}
 	}
 	return http.Post(request.URL.String(), "text/plain", bytes.NewReader(lines))
 }
@@ -111,6 +116,28 @@ func TestOneWrongValueInARealClusterVoidsTheRun(t *testing.T) {
 	}
 }
 
+func TestALostLineOfASeriesThatChurnsIsCaught(t *testing.T) {
+	need.Long(t)
+	loseLine := func(lines []byte) []byte { return lines[bytes.IndexByte(lines, '\n')+1:] }
+	r := newRun(smallFarm("A"), &Report{}, io.Discard)
+	churn := scenario{run: func(r *run, ctx context.Context) error {
+		if err := r.startPods(ctx, &pulse{}); err != nil {
+			return err
+		}
+		return await(ctx, "a wrong answer", func(context.Context) error {
+			r.verdicts.mu.Lock()
+			defer r.verdicts.mu.Unlock()
+			if !strings.Contains(fmt.Sprint(r.verdicts.examples), "_pods has") {
+				return fmt.Errorf("%d answers are wrong", r.verdicts.wrong)
+			}
+			return nil
+		})
+	}}
+	if err := r.measure(t.Context(), &spoiling{Local: localSystem(t), spoil: loseLine, having: []byte(",pod=")}, []scenario{churn}); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestEveryRowOfMaintenanceIsMeasured(t *testing.T) {
 	need.Long(t)
 	need.Program(t, "duckdb")
@@ -127,6 +154,9 @@ func TestEveryRowOfMaintenanceIsMeasured(t *testing.T) {
 		if got := figure(t, report, scenario, name); got <= 0 {
 			t.Errorf("%s of %s is %v", name, scenario, got)
 		}
+	}
+	if size := figure(t, report, "endure", "standby_mib"); size <= 0 {
+		t.Errorf("the standby holds %v MiB", size)
 	}
 }
 

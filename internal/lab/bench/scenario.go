@@ -19,6 +19,8 @@ type scenario struct {
 	alone bool
 	// farm is set if it leaves the farm running.
 	farm bool
+	// standby is set if a mirror runs beside the load of changes.
+	standby bool
 	// bare is set if it ends the cluster. It then runs with nothing beside it, and checks its own answers.
 	bare bool
 }
@@ -52,7 +54,7 @@ var allScenarios = []scenario{
 	{name: "together", group: "backlogs", run: (*run).together, alone: true},
 	backfill("backfill", inTimeOrder), backfill("scattered", scattered), backfill("export", asExported),
 
-	{name: "endure", run: (*run).endure, farm: true, alone: true},
+	{name: "endure", run: (*run).endure, farm: true, standby: true, alone: true},
 	farmScenario("moves", "", (*farm).moves),
 	{name: "overload", run: (*run).overload, alone: true},
 	{name: "catch-up", run: (*run).afterOutage, fault: CutBucket, alone: true},

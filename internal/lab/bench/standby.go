@@ -103,7 +103,7 @@ func (r *run) withStandby(ctx context.Context, next func(g *region, p *pulse, st
 	g, err := r.openRegion(ctx, first, p.noteMirrored)
 	defer g.close()
 	if err == nil {
-		err = await(ctx, "the first copy", func(context.Context) error { return p.checkMirrored(began) })
+		err = p.awaitMirrored(ctx, began)
 	}
 	if err != nil {
 		return err
@@ -117,7 +117,7 @@ func (r *run) withStandby(ctx context.Context, next func(g *region, p *pulse, st
 	from, before := time.Now(), usageOf(mirror)
 	row = r.watchPoints(ctx, load, row)
 	until, used := time.Now(), usageOf(mirror).since(before)
-	if err := await(ctx, "the standby", func(context.Context) error { return p.checkMirrored(until) }); err != nil {
+	if err := p.awaitMirrored(ctx, until); err != nil {
 		return err
 	}
 	row.latency("lag", p.lags(from, until))
@@ -142,25 +142,37 @@ func (r *run) watchPoints(ctx context.Context, load *points, row Row) Row {
 // beat writes the beats until ctx ends.
 func (r *run) beat(ctx context.Context, p *pulse) {
 	for n := 1; machine.Sleep(ctx, beatInterval); n++ {
-		var saved beat
-		line := fmt.Appendf(nil, "%s n=%d %d", p.table, n, r.began.UnixNano()+int64(n)*int64(time.Microsecond))
-		for saved.confirmed.IsZero() && ctx.Err() == nil {
-			_, _ = tryInTurn(ctx, r.writers, n, writePatience, func(ctx context.Context, writer Node) error {
-				err := writer.(engine).Write(ctx, line)
-				if err == nil {
-					saved.confirmed = time.Now()
-					status, _ := writer.(*keelsonNode).status(ctx) // Without it, the beat gives no lag.
-					saved.archived = status.GetArchive().GetIndex()
-				}
-				return err
-			})
-		}
-		if !saved.confirmed.IsZero() {
-			p.mu.Lock()
-			p.beats = append(p.beats, saved)
-			p.mu.Unlock()
-		}
+		r.saveBeat(ctx, p, n, fmt.Appendf(nil, "%s n=%d %d", p.table, n, r.began.UnixNano()+int64(n)*int64(time.Microsecond)))
 	}
+}
+
+// saveBeat sends lines until they are confirmed or ctx ends.
+func (r *run) saveBeat(ctx context.Context, p *pulse, turn int, lines []byte) {
+	var saved beat
+	for saved.confirmed.IsZero() && ctx.Err() == nil {
+		_, _ = tryInTurn(ctx, r.writers, turn, writePatience, func(ctx context.Context, writer Node) error {
+			err := writer.(engine).Write(ctx, lines)
+			if err == nil {
+				saved.confirmed = time.Now()
+				status, _ := writer.(*keelsonNode).status(ctx) // Without it, the beat gives no lag.
+				saved.archived = status.GetArchive().GetIndex()
+			}
+			return err
+		})
+	}
+	if !saved.confirmed.IsZero() {
+		p.mu.Lock()
+		p.beats = append(p.beats, saved)
+		p.mu.Unlock()
+	}
+}
+
+// forget drops the beats and segments from before a time.
+func (p *pulse) forget(before time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	isOld := func(b beat) bool { return b.confirmed.Before(before) }
+	p.beats, p.mirrored = slices.DeleteFunc(p.beats, isOld), slices.DeleteFunc(p.mirrored, isOld)
 }
 
 func (p *pulse) noteMirrored(index uint64, at time.Time) {
@@ -177,6 +189,10 @@ func (p *pulse) arrival(b beat) (first time.Time) {
 		}
 	}
 	return first
+}
+
+func (p *pulse) awaitMirrored(ctx context.Context, since time.Time) error {
+	return await(ctx, "the standby", func(context.Context) error { return p.checkMirrored(since) })
 }
 
 // checkMirrored returns nil once the standby has a beat from after a time.
