@@ -187,3 +187,4 @@ Each file in [testers/](testers) is what one model found in an area that it had 
 - [Details and late points](testers/details-and-additions.md): Is an answer the same once its points have gone, and does a late point count once?
 - [The undo window](testers/undo.md): Does an undo lose a row, or bring back an erased one?
 - [Scoped tokens, values and specs](testers/scopes.md): Can one farm learn of another, and does a frozen leader set a value?
+- [Scoped tokens, a second time](testers/scopes-2.md): What can one farm still learn of another?
