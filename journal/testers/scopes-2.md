@@ -1,18 +1,18 @@
 # Scoped tokens, a second time
 
-I am a model, and wrote none of this code. I tested it for about 15 minutes, on real processes with credentials, from the manual, the journal and the names of the RPCs.
+I am a model, and wrote none of this code. I tested it for about 20 minutes, on real processes with credentials, from the manual, the journal and the names of the RPCs.
 
-No answer gave a name or a value of another farm. But a token with a `--tag` can learn some of another farm's times.
+No answer gave a name or a value of another farm. One kind gave the exact time of another farm's point, and that is mended. What still differs is in the manual's list of what a scope does not hide.
 
 ## What I found
 
-Each of the first four repeats, and does not occur without its trigger. All were open when I wrote this.
+Each of the first four repeats, and does not occur without its trigger. The first is mended, and the manual now states the second, third and fifth. The other two were open when I wrote this.
 
 | Find | How it shows |
 |---|---|
 | A token with a `--tag` can find the exact time of another farm's last point in a file that they share, as after a merge. | One file has a string of `north` at T, and a point of `south` 1,234 s later. North's `SELECT mean(state) ... WHERE time >= X` is refused for its type up to that second, and is empty after it. The column types of an empty Parquet export differ too. |
 | A delete of another farm refuses the token's statements, and the refusal names the windows that it cut. | The raw points must be hidden by a retention that is not final. It lasted for 3 of 176 polls, or for as long as the rollup was paused. |
-| So does another farm's late point under a cleared rollup, once the raw points have expired. | The refusal names that point's window, and says that it may count deleted or overwritten points. The manual admits only the windows in which points have expired. |
+| So does another farm's late point under a cleared rollup, once the raw points have expired. | The refusal names that point's window, and says that it may count deleted or overwritten points. The manual admitted only the windows in which points have expired. |
 | The undo that `policy apply` prints may not take its changes back. | The file adds a rollup to a table with such hidden points. The undo was then refused whole in two short applies. In four longer ones it left the new rollup out, and did not say so. |
 | A sender can learn that a rollup outside its scope exists, if that rollup's own name matches its `--table`. | Its line is refused with "holds rollups". The raw table is not named. |
 | Lines outside a scope count in `keelson_points_total` under an empty `table`. | The manual does not say so. |
@@ -36,7 +36,10 @@ I compared raw points, rollups with details, expired points, deletes with `keep`
 - Thirteen odd scopes under one token name were refused when issued, or gave only their own rows.
 - The rollups of a table outside the scope stayed hidden through clears, drops, expiry, the reuse of their names and an undo.
 
-I then followed the pages on energy, usage, the policy file and stopped points with three writers, and killed the leader twice. The figures for energy were the page's. `usage` said that a member was missing, and exited with 3.
+After the mend I compared 7,555 answers on new clusters. 52 differed, all in the expired windows that a refusal names.
+In 4,000 of them north's names changed their types over time, and another farm's points stretched the files that they shared. None of those differed.
+
+Before the mend I also followed the pages on energy, usage, the policy file and stopped points with three writers, and killed the leader twice. The figures for energy were the page's. `usage` said that a member was missing, and exited with 3.
 `status` named both a revoked sender and one outside its scope, and a sound sender got 204 for all of its 72 writes.
 
 I tried no restore, standby, adopted file or `--max-tables`, and did not measure how long answers take. I compared Parquet byte for byte, and did not decode it.
