@@ -14,6 +14,16 @@ import (
 // Deletes returns every delete and drop that the view remembers, each with its record. The caller must not change them.
 func (v *View) Deletes() []*logpb.Erasure { return v.jobs.RecordedDeletes(chainedAfter(v.roster), v) }
 
+// MayHaveForgottenDeletes reports whether Deletes may lack one that came after an index.
+func (v *View) MayHaveForgottenDeletes(after uint64) bool {
+	for erasure := range v.jobs.Erased() {
+		if erasure.Finished <= after {
+			return false
+		}
+	}
+	return v.jobs.ForgottenErasures() > 0
+}
+
 // chainedAfter returns an index after which each delete that has no record is of level 6. A restore forgets when that was reached.
 func chainedAfter(r roster.Roster) uint64 {
 	switch {

@@ -62,10 +62,13 @@ type operator struct {
 	rand *rand.Rand
 
 	backups []saved
-	// events are those that the cluster must show, and deletes all that any of its epochs has confirmed and nobody has undone.
+	// events are those that the cluster must show, and deletes all that any of its epochs has confirmed, but for those
+	// that were undone and have not become final since.
 	events, deletes []event
-	value           int
-	hasRetired      bool
+	// open holds the ids of those among the events that can be undone. Only the histories of second thoughts keep it.
+	open       map[string]bool
+	value      int
+	hasRetired bool
 	// wentBack is set once a restore has given something up.
 	wentBack bool
 }
@@ -75,7 +78,13 @@ type saved struct {
 	file   []byte
 	index  uint64
 	events []event
+	open   map[string]bool
 }
+
+// obeys reports whether a delete is in force in the backup.
+func (s saved) obeys(d event) bool { return slices.ContainsFunc(s.events, d.is) }
+
+func (e event) is(other event) bool { return e.id == other.id }
 
 func (s saved) read() *past.Backup { return must(past.ReadBackup(bytes.NewReader(s.file))) }
 
@@ -114,7 +123,7 @@ func (o *operator) setPolicies() (err error) {
 func (o *operator) backUp() error {
 	o.say("backup %d", len(o.backups))
 	err := o.player.backUp(24 * time.Hour)
-	o.backups = append(o.backups, saved{o.backup.stored.Bytes(), o.cluster.replica.Position().Index, slices.Clone(o.events)})
+	o.backups = append(o.backups, saved{o.backup.stored.Bytes(), o.cluster.replica.Position().Index, slices.Clone(o.events), maps.Clone(o.open)})
 	return err
 }
 
@@ -327,7 +336,7 @@ func (o *operator) undoByID(id string) error {
 func (o *operator) expect(backup saved, way, undo int) (undone []uint64, afterwards string) {
 	candidates := slices.DeleteFunc(slices.Clone(o.events), func(e event) bool { return e.erases == nil })
 	if way >= toABackup {
-		candidates = slices.DeleteFunc(slices.Clone(o.deletes), func(e event) bool { return e.index <= backup.index })
+		candidates = slices.DeleteFunc(slices.Clone(o.deletes), backup.obeys)
 		o.events = slices.Concat(backup.events, candidates)
 	}
 	if undo >= min(3, len(candidates)) {
@@ -382,14 +391,20 @@ func (o *operator) release() error {
 	return errors.Join(o.confirmClock(), o.order("ReleaseSweep", fields{}))
 }
 
-// judge waits until the sweep has had its time.
-func (o *operator) judge() error {
-	time.Sleep(2 * time.Minute)
+// wanted returns the values that the events leave.
+func (o *operator) wanted() map[reading]int {
 	want := map[reading]int{}
 	for _, e := range o.events {
 		maps.Copy(want, e.values)
 		maps.DeleteFunc(want, func(r reading, _ int) bool { return e.erases != nil && e.erases(r) })
 	}
+	return want
+}
+
+// judge waits until the sweep has had its time.
+func (o *operator) judge() error {
+	time.Sleep(2 * time.Minute)
+	want := o.wanted()
 	if o.hasRetired {
 		erased, err := o.sums(retiredSums, "b", window)
 		kept, other := o.sums(retiredSums, "a", window)

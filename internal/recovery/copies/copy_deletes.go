@@ -66,7 +66,8 @@ func (s Source) LaterDeletes(now *state.View) (deletes []model.Delete, _ error) 
 	}
 	for _, erasure := range now.Deletes() {
 		d := erasure.Delete
-		if d.Index <= s.Index || earlier[string(d.Id)] {
+		// A backup lacks an older delete that was undone in it, and that a restore has revived since.
+		if tables.FinalIndex(d) <= s.Index || earlier[string(d.Id)] {
 			continue
 		}
 		span, finding := erasures.TakenFrom(erasure, erasures.Source{Chain: s.Tables, Window: s.Window})
@@ -82,7 +83,7 @@ func (s Source) LaterDeletes(now *state.View) (deletes []model.Delete, _ error) 
 		}
 	}
 	switch {
-	case mayHaveForgottenDeletes(now, s.Index):
+	case now.MayHaveForgottenDeletes(s.Index):
 		return nil, model.Refuse(model.Precondition, "the cluster no longer remembers every delete since that backup: add --undo-all, and repeat on the copy those that must hold")
 	case len(unfound) > 0:
 		return nil, model.Refuse(model.NotFound, "index %d is not that of a delete from this table since the backup; `keelson history` shows the index of each", unfound[0])
@@ -109,15 +110,6 @@ func (s Source) refuse(erasure *logpb.Erasure, finding erasures.Finding) error {
 		return model.Refuse(model.Precondition, "the delete at index %d took one shard of %q, and a rollup's rows mix the shards: add --undo %[1]d to copy them all the same", index, named)
 	}
 	return model.Refuse(model.Precondition, "nothing shows which rows of the rollup %q count the points of the delete at index %d: add --undo %[2]d, and delete those from the copy", s.Tables[0], index)
-}
-
-func mayHaveForgottenDeletes(view *state.View, after uint64) bool {
-	for erasure := range view.Jobs().Erased() {
-		if erasure.Finished <= after {
-			return false
-		}
-	}
-	return view.Jobs().ForgottenErasures() > 0
 }
 
 // Repeat hides the rows of some deletes in the files of a copy. It returns the index of each that may take a row within a span.

@@ -78,7 +78,7 @@ func (r *Record) UnmarshalJSON(data []byte) error {
 	return protojson.Unmarshal(data, r.DeleteRecord)
 }
 
-// UndoneByOperator is why a delete is not applied, in this restore and in every later one.
+// UndoneByOperator is why a delete is not applied, in this restore and in the later ones.
 const UndoneByOperator = "the operator has undone it"
 
 // DeleteIn returns the delete or the drop that an order is.
@@ -102,6 +102,17 @@ func DeleteIn(order *logpb.Order) (Delete, bool) {
 		d.Record = &Record{order.Record}
 	}
 	return d, true
+}
+
+// DeleteOf returns the delete or the drop of an erasure that has a record.
+func DeleteOf(erasure *logpb.Erasure) Delete {
+	rows, record := erasure.Delete, erasure.Record
+	order := &logpb.Order{Index: rows.Index, At: rows.At, By: erasure.By, Table: record.Named, Record: record, Action: &logpb.Order_Delete{Delete: rows}}
+	if record.Drop {
+		order.Action = &logpb.Order_Drop{Drop: rows.Id}
+	}
+	d, _ := DeleteIn(order)
+	return d
 }
 
 // IsRepeated reports whether the restore that names the delete applies it.

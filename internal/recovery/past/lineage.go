@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/state"
 )
@@ -103,19 +102,23 @@ func beganAlike(a, b *state.View, report *Report) bool {
 	return first.Nonce == second.Nonce
 }
 
-// FirstIndexes replaces each index at which a restore has repeated a delete with the index at which that was first saved.
-func (h *History) FirstIndexes(ctx context.Context, indexes []uint64) ([]uint64, error) {
-	indexes = slices.Clone(indexes)
-	for i, index := range indexes {
-		epoch, err := h.epochOf(ctx, index)
+// FirstIndexes maps each index at which a restore has repeated a delete to the index at which that was first saved.
+func (h *History) FirstIndexes(ctx context.Context) (map[uint64]uint64, error) {
+	first := map[uint64]uint64{}
+	for epoch := h.Found.Epoch; epoch > 1; {
+		report, err := h.Report(ctx, epoch)
 		if err != nil {
 			return nil, err
 		}
-		if report := h.Reports[epoch]; report != nil {
-			if at := slices.IndexFunc(report.Deletes, func(d Delete) bool { return !d.Earlier && d.RepeatedAt == index }); at >= 0 {
-				indexes[i] = report.Deletes[at].Index
+		if epoch--; report == nil {
+			continue
+		}
+		for _, d := range report.Deletes {
+			if !d.Earlier && d.RepeatedAt != 0 {
+				first[d.RepeatedAt] = d.Index
 			}
 		}
+		epoch = min(epoch, report.Ended.Epoch)
 	}
-	return indexes, nil
+	return first, nil
 }

@@ -61,8 +61,13 @@ type Report struct {
 	RedoneFrom uint64 `json:"redoneFrom,omitempty"`
 	// Final holds the indexes of the orders that the source could undo, and that the old cluster has since made final.
 	Final []uint64 `json:"final,omitempty"`
-	// Undone holds the indexes that this restore and the earlier ones were told to leave out. None is ever repeated.
+	// Undone holds the indexes that this restore and the earlier ones have left out or revived. None is repeated, unless it comes
+	// to be Overruled.
 	Undone []uint64 `json:"undone,omitempty"`
+	// Revived are the deletes that were undone, and that the source obeys all the same. Each can be undone again, by its RepeatedAt.
+	Revived []Delete `json:"revived,omitempty"`
+	// Overruled are the deletes that have become final while they were revived. No undo from before that counts.
+	Overruled []Delete `json:"overruled,omitempty"`
 
 	// Deletes are those that came after the source, and those that an earlier restore could not apply to it.
 	Deletes []Delete `json:"deletes"`

@@ -3,7 +3,6 @@ package restore
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -33,57 +32,13 @@ type aftermath struct {
 	undone, stillUndone []uint64
 	// reports are those of the restores since the source, newest first.
 	reports []*past.Report
+	// firstIndexes leads from each index at which any restore has repeated a delete to that at which it was first saved.
+	firstIndexes map[uint64]uint64
 }
 
 // beyondLatest returns the orders that the latest state lacks.
 func (p *aftermath) beyondLatest() []*logpb.Order {
 	return slices.DeleteFunc(slices.Clone(p.orders), func(order *logpb.Order) bool { return order.Index <= p.latest.Position().Index })
-}
-
-// dropUndone forgets the later orders that the running cluster has undone, so that none is repeated.
-//
-// A restore may since have gone back to before such an undo, so that the delete stands again in the latest state. It
-// keeps those deletes and returns their indexes, since their rows must not return unnamed. If the operator has then
-// erased one, its undo no longer counts.
-func (p *aftermath) dropUndone() (standing []uint64) {
-	p.undone = leftOutBy(p.orders)
-	p.stillUndone = leftOutBy(slices.Concat(ordersAfter(p.latest, 0), p.beyondLatest()))
-	for _, order := range p.orders {
-		switch _, deletes := past.DeleteIn(order); {
-		case !deletes || !slices.Contains(p.undone, order.Index) || slices.Contains(p.stillUndone, order.Index):
-		case p.isMadeFinal(order.Index):
-			p.undone = slices.DeleteFunc(p.undone, func(index uint64) bool { return index == order.Index })
-		case mayHaveObeyed(p.latest, order.Index):
-			standing = append(standing, order.Index)
-		}
-	}
-	p.orders = slices.DeleteFunc(p.orders, func(order *logpb.Order) bool {
-		return slices.Contains(p.undone, order.Index) && !slices.Contains(standing, order.Index)
-	})
-	return standing
-}
-
-// undoneRepeats returns the first indexes of the deletes whose repeat by an earlier restore the cluster has undone.
-func (p *aftermath) undoneRepeats() (indexes []uint64) {
-	for _, report := range p.reports {
-		for _, d := range report.Deletes {
-			if slices.Contains(p.undone, d.RepeatedAt) && !p.isMadeFinal(d.RepeatedAt) {
-				indexes = append(indexes, d.Index)
-			}
-		}
-	}
-	return indexes
-}
-
-func leftOutBy(orders []*logpb.Order) (indexes []uint64) {
-	for _, order := range orders {
-		indexes = append(indexes, order.GetUndo().GetLeftOut()...)
-	}
-	return indexes
-}
-
-func mayHaveObeyed(view *state.View, index uint64) bool {
-	return len(archive.OrdersBetween(view, index-1, index)) > 0 || !archive.RemembersAfter(view, index-1)
 }
 
 // carryOver finds what the source must take over from the history after it.
@@ -95,55 +50,35 @@ func (r *Restore) carryOver(ctx context.Context, undo []uint64) error {
 		if err := r.readLaterOrders(ctx); err != nil {
 			return err
 		}
-		r.Undone = append(r.Undone, r.past.dropUndone()...)
-		r.Undone = append(r.Undone, r.past.undoneRepeats()...)
-		r.Deletes = slices.Concat(r.Deletes, r.owedDeletes(), r.past.deletes())
+	}
+	if err := r.settleRevived(ctx); err != nil {
+		return err
+	}
+	if !r.Lossless {
+		r.past.dropUndone()
+		r.Deletes = slices.Concat(r.Deletes, r.owedDeletes(), r.withOverruled(r.past.deletes()))
 		r.fitToLevel()
-		r.keepUndoWindows()
 		r.Eased, r.Unswept = r.past.easedRetentions(), r.past.stoppedPrefixes()
 	}
-	for _, index := range undo {
-		if err := r.leaveOut(index); err != nil {
-			return err
-		}
+	undone, err := r.leaveOutUndone(undo)
+	if err != nil {
+		return err
+	}
+	if !r.Lossless {
+		r.keepUndoWindows(undone)
+		r.revive(undone)
 	}
 	slices.Sort(r.Undone)
 	r.Undone = slices.Compact(r.Undone)
-	for i, d := range r.Deletes {
-		if slices.Contains(r.Undone, d.Index) && !d.Earlier {
-			r.Deletes[i].NotApplied = past.UndoneByOperator
-		}
-	}
-	for _, order := range ordersAfter(r.past.source, 0) {
-		if slices.Contains(r.Undone, order.Index) {
-			r.AddCaveat("An earlier restore undid the order at index %d. This state has obeyed it.", order.Index)
-		} else if r.past.undoCounts(order.Index) {
-			r.AddCaveat("The cluster later undid the order at index %d. This state has obeyed it.%s", order.Index, r.past.adviseOnUndone(order.Index))
-		}
-	}
+	r.nameUndone(undone)
 	r.findDoubts(ctx)
 	r.Reloaded = r.reloadedRanges()
 	return nil
 }
 
-// leaveOut checks an index to undo. An order after the source is undone by not repeating it.
-func (r *Restore) leaveOut(index uint64) error {
-	switch {
-	case index <= r.Source.Index && r.past.source.Jobs().Revocable(index) != nil:
-		return fmt.Errorf("the restored state has obeyed the order at index %d; restore without --undo, and then run `keelson undo %[1]d`", index)
-	case index <= r.Source.Index:
-		return fmt.Errorf("the restored state is of index %d, and has obeyed the command at index %d for good; go back to before that with --to or --from", r.Source.Index, index)
-	case slices.Contains(r.past.undone, index):
-	case !slices.ContainsFunc(r.past.orders, func(order *logpb.Order) bool { return order.Index == index }) &&
-		!slices.ContainsFunc(r.Deletes, func(d past.Delete) bool { return d.Index == index && !d.Earlier }):
-		return fmt.Errorf("no order that can be undone is known at index %d", index)
-	}
-	r.Undone = append(r.Undone, index)
-	return nil
-}
-
 // readEarlierRestores passes on what they undid, and the deletes that they could not apply to the source.
 func (r *Restore) readEarlierRestores(ctx context.Context) error {
+	hasOverruled := false
 	for epoch := r.Ended.Epoch; epoch >= max(2, r.Source.Epoch); {
 		report, err := r.history.Report(ctx, epoch)
 		if err != nil {
@@ -159,6 +94,10 @@ func (r *Restore) readEarlierRestores(ctx context.Context) error {
 		}
 		if epoch == r.Ended.Epoch { // It has those of the restores before it.
 			r.DeleteGaps = slices.Clone(report.DeleteGaps)
+			r.Revived = slices.Clone(report.Revived)
+		}
+		if !hasOverruled { // Only the newest counts, since --undo takes a delete out of that list.
+			r.Overruled, hasOverruled = slices.Clone(report.Overruled), true
 		}
 		if r.Undone = append(r.Undone, report.Undone...); epoch > r.Source.Epoch {
 			r.past.reports = append(r.past.reports, report)

@@ -119,8 +119,12 @@ func planOnce(ctx context.Context, cfg Config, request Request) (*Restore, error
 	if err := r.history.CheckLineage(ctx); err != nil {
 		return nil, err
 	}
-	if request.Undo, err = r.history.FirstIndexes(ctx, request.Undo); err != nil {
+	if r.past.firstIndexes, err = r.history.FirstIndexes(ctx); err != nil {
 		return nil, err
+	}
+	request.Undo = slices.Clone(request.Undo)
+	for i, index := range request.Undo {
+		request.Undo[i] = r.past.firstIndex(index)
 	}
 	request, err = r.chooseSource(ctx, request)
 	if err != nil {

@@ -48,6 +48,9 @@ func PlanPromotion(ctx context.Context, cfg Config, promotion Promotion) (*Resto
 	if err := r.readEarlierRestores(ctx); err != nil {
 		return nil, err
 	}
+	if err := r.settleRevived(ctx); err != nil {
+		return nil, err
+	}
 	r.findDoubts(ctx)
 	r.planStart()
 	return r, nil

@@ -3,7 +3,12 @@ package restore_test
 import (
 	"testing"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/recovery/copies"
 	"github.com/tidewell-grid/keelson/internal/recovery/restore"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/storage/archive"
 )
 
 func TestNoLaterRestoreRepeatsAnOrderWhoseRepeatWasUndone(t *testing.T) {
@@ -52,4 +57,100 @@ func TestARestoreRepeatsADeleteThatWasUndoneAndThenErased(t *testing.T) {
 	r = r.undo(t, mistake).restore(t, restore.Request{To: mistake})
 	r.finalize(t, mistake)
 	r.restore(t, from(before)).shows(t)
+}
+
+// revived has a row at 1, and a mistake that has taken it. That was undone, and a restore has given the undo up.
+// The backups are from before the mistake and from after its undo.
+func revived(t *testing.T, err func(ruin) uint64) (r ruin, mistake uint64, before, after *state.State) {
+	r = newRuin(t)
+	r.save(t, at(1))
+	r.checkpoint(t)
+	before = r.backUp(t)
+	mistake = err(r.byMistake())
+	after = r.undo(t, mistake).backUp(t)
+	return r.restore(t, restore.Request{To: mistake}), mistake, before, after
+}
+
+func eachMistake(t *testing.T, test func(*testing.T, func(ruin) uint64)) {
+	t.Run("a delete", func(t *testing.T) { test(t, func(r ruin) uint64 { return r.erase(t, "wind", firstHour) }) })
+	t.Run("a drop", func(t *testing.T) { test(t, func(r ruin) uint64 { return r.drop(t, "wind") }) })
+}
+
+func (r ruin) outwait() {
+	r.Pass(0)
+	r.Pass(undoWindow)
+}
+
+func TestNoRestoreBringsBackTheRowsOfARevivedDeleteWhoseWindowHasPassed(t *testing.T) {
+	eachMistake(t, func(t *testing.T, err func(ruin) uint64) {
+		for _, forward := range []bool{false, true} {
+			r, _, first, second := revived(t, err)
+			if forward {
+				first, second = second, first
+			}
+			r.outwait()
+			r = r.restore(t, toTheEnd).restore(t, from(first))
+			r.shows(t)
+			r.refusesUndo(t, "too late", r.report.Deletes[0].RepeatedAt)
+			r.restore(t, from(second)).shows(t)
+		}
+	})
+}
+
+func TestARevivedDeleteThatHasBecomeFinalCanBeLeftOut(t *testing.T) {
+	eachMistake(t, func(t *testing.T, err func(ruin) uint64) {
+		r, mistake, before, after := revived(t, err)
+		r.finalize(t, mistake)
+		request := from(after)
+		request.Undo = []uint64{mistake}
+		r = r.restore(t, request)
+		r.shows(t, 1)
+		r.restore(t, from(before)).shows(t, 1)
+	})
+}
+
+func TestASecondUndoCountsThoughTheClusterHasForgottenIt(t *testing.T) {
+	need.Long(t)
+	r, mistake, before, _ := revived(t, func(r ruin) uint64 { return r.erase(t, "wind", firstHour) })
+	r.undo(t, mistake)
+	for archive.RemembersAfter(r.State.View(), r.report.SeedIndex) {
+		r.archive(t)
+		for range 1000 {
+			r.order(t, &logpb.Order{Action: &logpb.Order_HoldSweep{HoldSweep: true}})
+		}
+	}
+	r.restore(t, toTheEnd).restore(t, from(before)).shows(t, 1)
+}
+
+// One history has the delete at its first index, and the other has its repeat.
+func TestAnUndoInOneHistoryCountsInTheOther(t *testing.T) {
+	r := newRuin(t)
+	r.save(t, at(1))
+	r.checkpoint(t)
+	before, again := r.backUp(t), r.backUp(t)
+	mistake := r.byMistake().erase(t, "wind", firstHour)
+	r = r.restore(t, from(before))
+	repeat, repeated := r.report.Deletes[0].RepeatedAt, r.backUp(t)
+	r = r.restore(t, restore.Request{To: mistake}).undo(t, mistake).restore(t, from(again))
+	r.shows(t, 1)
+	r.restore(t, from(repeated)).undo(t, repeat).shows(t, 1)
+}
+
+func TestACopyFromAfterAnUndoRepeatsTheDeleteOnceItIsRevived(t *testing.T) {
+	r, _, _, after := revived(t, func(r ruin) uint64 { return r.erase(t, "wind", firstHour) })
+	r.outwait()
+	chain := []string{"wind"}
+	source := copies.Source{Index: after.Position().Index, Tables: chain, Earlier: copies.DeletesFrom(after.View(), chain)}
+	if got := must(source.LaterDeletes(r.State.View())); len(got) != 1 {
+		t.Errorf("it repeats %v", got)
+	}
+}
+
+func TestACopyRepeatsNoDeleteThatItsBackupHides(t *testing.T) {
+	r, mistake := mistaken(t)
+	source := r.sourceOf("wind")
+	r.finalize(t, mistake)
+	if got := must(source.LaterDeletes(r.State.View())); len(got) != 0 {
+		t.Errorf("it repeats %v", got)
+	}
 }

@@ -1,7 +1,6 @@
 package restore
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/recovery/past"
@@ -14,14 +13,20 @@ import (
 
 // keepUndoWindows is for a restore that goes back. What the old cluster could still undo, the new one can. What that had
 // made final is final from the start, or an undo would bring back rows that were called erased.
-func (r *Restore) keepUndoWindows() {
+func (r *Restore) keepUndoWindows(undone map[uint64]bool) {
 	p := &r.past
 	open, ids := p.revocableDeletes(), revocableIDs(p.source)
+	for _, d := range r.Overruled { // The latest state may be from before that.
+		delete(open, d.ParsedID())
+	}
 	for _, order := range p.source.Jobs().Revocables() {
-		id, deletes := ids[order.Index]
-		mayBeRepeated := deletes && !slices.Contains(r.Undone, order.Index)
-		stands := deletes && open[id] || !mayBeRepeated && p.isRevocable(order.Index)
-		if !stands && !order.Undone && !p.undoCounts(order.Index) {
+		var stands bool
+		if id, deletes := ids[order.Index]; deletes {
+			stands = open[id] || undone[p.firstIndex(order.Index)]
+		} else {
+			stands = order.Undone || p.isRevocable(order.Index) || p.undoCounts(order.Index)
+		}
+		if !stands {
 			r.Final = append(r.Final, order.Index)
 		}
 	}
@@ -30,8 +35,8 @@ func (r *Restore) keepUndoWindows() {
 	}
 }
 
-// undoCounts reports whether the cluster has undone an order of the source, unless a restore has given that undo up and the
-// order has then become final.
+// undoCounts is for an order of the source that is no delete. It reports whether the cluster has undone it, unless a restore
+// has given that undo up and the order has then become final.
 func (p *aftermath) undoCounts(index uint64) bool {
 	if !slices.Contains(p.undone, index) {
 		return false
@@ -40,30 +45,19 @@ func (p *aftermath) undoCounts(index uint64) bool {
 		return true
 	}
 	hasLapsed := len(archive.OrdersBetween(p.latest, index-1, index)) > 0 && p.latest.Jobs().Revocable(index) == nil
-	return !hasLapsed && !p.isMadeFinal(index)
-}
-
-// adviseOnUndone says how to keep the rows that an order hides in the source, whose undo the restore gives up.
-func (p *aftermath) adviseOnUndone(index uint64) string {
-	switch record := p.source.Jobs().Revocable(index); {
-	case len(record.GetSpans()) > 0:
-		return fmt.Sprintf(" IT CANNOT BE UNDONE after this restore. To keep its rows, go back to before index %d, or to after its undo.", index)
-	case record.GetKind() == logpb.Revocable_KIND_DELETE:
-		return fmt.Sprintf(" To keep its rows, run `keelson undo %d` again before it is final.", index)
-	}
-	return ""
+	return !hasLapsed && !makesFinal(p.orders, index)
 }
 
 // revocableDeletes returns the deletes and drops that the old cluster could still undo. It goes by their ids, since a restore
 // repeats them at other indexes.
 func (p *aftermath) revocableDeletes() map[model.ID]bool {
-	open := map[model.ID]bool{}
+	open, newer := map[model.ID]bool{}, p.beyondLatest()
 	for index, id := range revocableIDs(p.latest) {
-		open[id] = !p.isMadeFinal(index)
+		open[id] = !makesFinal(newer, index)
 	}
-	for _, order := range p.beyondLatest() {
+	for _, order := range newer {
 		if d, deletes := past.DeleteIn(order); deletes && order.Revocable {
-			open[d.ParsedID()] = !p.isMadeFinal(order.Index)
+			open[d.ParsedID()] = !makesFinal(newer, order.Index)
 		}
 	}
 	return open
@@ -80,11 +74,11 @@ func revocableIDs(view *state.View) map[uint64]model.ID {
 	return ids
 }
 
-// isRevocable is for an order of the source that no restore has repeated. An earlier restore may have given it up before it was final.
+// isRevocable is for an order of the source that is no delete. An earlier restore may have given it up before it was final.
 func (p *aftermath) isRevocable(index uint64) bool {
-	return !p.isMadeFinal(index) && (p.latest.Jobs().Revocable(index) != nil || !mayHaveObeyed(p.latest, index))
+	return !makesFinal(p.orders, index) && (p.latest.Jobs().Revocable(index) != nil || !mayHaveObeyed(p.latest, index))
 }
 
-func (p *aftermath) isMadeFinal(index uint64) bool {
-	return slices.ContainsFunc(p.orders, func(order *logpb.Order) bool { return order.GetFinalize() == index })
+func makesFinal(orders []*logpb.Order, index uint64) bool {
+	return slices.ContainsFunc(orders, func(order *logpb.Order) bool { return order.GetFinalize() == index })
 }
