@@ -22,7 +22,6 @@ ten random instants. With each segment after the objects that it makes live, all
 - A mirror that is paused between reading an object and writing it can store that after the sweep which made a delete `erased`. The next pass takes it. To wait out the 15 minutes of a signature would delay every erasure for this.
 - A plain commit of the last 0.4 s is lost in a planned move, as it is in a restore with no survivor. Writes of points and orders wait for the archive, and so are not.
 - A lost point that was dated before the standby's last entry puts no window in doubt. Nothing in the standby shows it.
-- A write with `no_sync` is told whether to wait before it is proposed. One that is in flight during `standby add` may so skip the archive. A promotion loses it only if the archive then stalls until the fence. That is reasoned, and was not tried.
 - An object is copied whole, through memory, since the store's client has no upload in parts.
 
 ## The lag, the pause and the first copy

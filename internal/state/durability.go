@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -32,7 +33,7 @@ func (v *View) Durability(command []byte, asked model.Durability, owns func(mode
 
 // Waits reports whether the Durability of a change comes to model.Archived.
 func (v *View) Waits(change model.Change, owns func(model.File) bool) bool {
-	if v.settings.ArchiveCommits || change.AsOf != 0 && v.hasStandby() {
+	if v.settings.ArchiveCommits || change.AsOf != 0 && v.HasStandby() {
 		return true
 	}
 	if change.Durability != model.DefaultDurability {
@@ -45,13 +46,23 @@ func (v *View) Waits(change model.Change, owns func(model.File) bool) bool {
 // An adoption loses none, since it is confirmed only with its last change.
 func (v *View) addsUntraced(change model.Change, owns func(model.File) bool) bool {
 	return slices.ContainsFunc(change.Add, func(f model.File) bool {
-		return len(v.jobs.Table(f.Table).Targets) > 0 && owns(f) && !model.IsAlias(f.Key) && (!f.IsUnsynced() || v.hasStandby())
+		return len(v.jobs.Table(f.Table).Targets) > 0 && owns(f) && !model.IsAlias(f.Key) && (!f.IsUnsynced() || v.HasStandby())
 	})
 }
 
-// hasStandby reports whether a promotion may end the cluster while it runs. Only the archive shows that at once, so a write
+// HasStandby reports whether a promotion may end the cluster while it runs. Only the archive shows that at once, so a write
 // of points that did not wait for it could be confirmed behind the fence, and lost though no disk has failed.
-func (v *View) hasStandby() bool { return len(v.jobs.Standbys()) > 0 }
+func (v *View) HasStandby() bool { return len(v.jobs.Standbys()) > 0 }
+
+// WaitsUnderStandby reports whether a command is a change that always waits for the archive while the cluster has a standby.
+func WaitsUnderStandby(command []byte) bool {
+	encoded, isChange := cutChange(command)
+	if !isChange || encoded.format < formatOf(level.Four) {
+		return false
+	}
+	change, _, _ := new(decoder).change(encoded)
+	return change.AsOf != 0
+}
 
 // removes reports whether a change removes a file of some kind. Its frame is large enough to make a request's stack
 // grow, so most commits must not call it.

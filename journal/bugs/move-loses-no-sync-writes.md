@@ -10,4 +10,8 @@
 
 **Fix.** While a cluster has a standby, every change with an `AsOf` waits for the archive. So `no_sync` gains nothing there, and each batch of an adoption waits too. That cost was not measured.
 
+**What that missed.** A write is told whether to wait before it is proposed, by a writer whose state may lag. So one that was saved just after `standby add` could still skip the archive, and a promotion would lose it if the archive stalled until then.
+A script in the simulator showed that at the first try. The leader now looks again as it answers, since only it is sure to have applied the order (`TestAnUnsyncedWriteThatIsSavedJustAfterAStandbyWaitsForTheArchive`).
+The log could have refused such a write instead, but it does not hold what a change waits for.
+
 **Test.** Half of the senders of `TestAMoveUnderLoadLosesNoConfirmedPoint` now use `no_sync=true`. It failed in four runs of four without the fix.

@@ -117,6 +117,21 @@ func (c *Core) onceArchived(done requests.Done) requests.Done {
 	}
 }
 
+// heedingStandby makes a write of points wait for the archive after all, if the cluster has a standby once that is saved.
+// The writer that let it go without may not have known of the standby, and only the leader is sure to.
+func (c *Core) heedingStandby(op *peerpb.Op, done requests.Done) requests.Done {
+	if op.Archived() || !state.WaitsUnderStandby(op.GetCommand()) {
+		return done
+	}
+	return func(at model.Position, err error) {
+		if view := c.Replica.View(); view != nil && view.HasStandby() {
+			c.onceArchived(done)(at, err)
+		} else {
+			done(at, err)
+		}
+	}
+}
+
 // AwaitArchived answers once an entry that this writer has applied is in the archive.
 func (c *Core) AwaitArchived(index uint64, done requests.Done) {
 	at := c.applied // It stands for an entry that has been trimmed.

@@ -106,6 +106,29 @@ func TestOnlyWhatWaitsForTheArchiveNeedsIt(t *testing.T) {
 	}
 }
 
+// A promotion would lose such a write, and say that it had lost none.
+func TestAnUnsyncedWriteThatIsSavedJustAfterAStandbyWaitsForTheArchive(t *testing.T) {
+	s, leader, _ := start(t, sim.Config{Writers: 3, Readers: 1})
+	denyArchive(true, s.Nodes...)
+	for _, n := range s.Nodes {
+		s.Send(n, s.NewUnsynced()).Succeeds(promptly)
+	}
+	s.Send(leader, s.NewStandby())
+	var changes []*sim.Change
+	var replies []*sim.Reply
+	for i, n := range s.Nodes {
+		changes = append(changes, s.NewUnsynced())
+		replies = append(replies, s.Send(n, changes[i]))
+	}
+	for _, reply := range replies {
+		reply.IsInDoubt()
+	}
+	denyArchive(false, s.Nodes...)
+	for i, n := range s.Nodes {
+		equal(t, "the answer to a retry", s.Send(n, changes[i]).Succeeds(time.Second), changes[i].Applied)
+	}
+}
+
 func TestAWriterThatTurnsOnArchiveCommitsConfirmsNoCommitWithout(t *testing.T) {
 	s, _, followers := start(t, writers(3))
 	denyArchive(true, s.Nodes...)

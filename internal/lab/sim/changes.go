@@ -32,6 +32,13 @@ func (c *Cluster) NewChange() *Change { return plain(c.NewWrite()) }
 // NewWrite is NewChange for a change that waits for the archive, since the executor owns its file.
 func (c *Cluster) NewWrite() *Change { return c.write(looseTable, 0, 0) }
 
+// NewUnsynced returns the change of a write of points with no_sync. Its file has no object.
+func (c *Cluster) NewUnsynced() *Change {
+	id := c.newID()
+	file := encodeRows([]row{{Time: c.trueTime().UnixNano()}}).File(id, c.keyOf(bulkTable, id), bulkTable)
+	return plain(c.commit(model.Change{AsOf: c.View().Position().Index, Add: []model.File{file}}, func() {}))
+}
+
 // plain makes a change one that does not wait for the archive, though the executor owns every file here.
 func plain(change *Change) *Change {
 	change.Durability = model.Replicated

@@ -99,8 +99,13 @@ func (r *region) addStandby() {
 		return
 	}
 	r.After(200*time.Millisecond, r.addStandby)
+	r.send(r.NewStandby(), 1)
+}
+
+// NewStandby returns an operator's order that adds the standby.
+func (c *Cluster) NewStandby() *Change {
 	standby := &logpb.Standby{Name: standbyName, Location: standbyPlace.Location.String()}
-	r.send(r.order(&logpb.Order{Action: &logpb.Order_AddStandby{AddStandby: standby}}), 1)
+	return c.order(&logpb.Order{Action: &logpb.Order_AddStandby{AddStandby: standby}})
 }
 
 func (r *region) isAdded() bool {
