@@ -151,3 +151,31 @@ func TestASeriesThatWasErasedFromARollupDoesNotReturnByAdoption(t *testing.T) {
 	c.keelson("drop", "erased", "--yes")
 	c.adopt("wind", "old", "--yes").expect(t, 3, "would return")
 }
+
+// Whatever fills the folder puts back the original that was deleted for an erasure.
+func TestAnErasedOriginalThatIsUploadedAgainBringsNoRowBack(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1, Readers: 1, Compactors: 1, Flags: quickErasure})
+	points, key := readings(hoursAgo(3), 60), "old/f.parquet"
+	c.upload(key, c.parquetOf(points))
+	c.adopt("wind", "old", "--yes").expect(t, 0)
+	index := c.deleteTurbine("north", hoursAgo(4), hoursAgo(1))
+	c.awaitDelete(index, "is removed", "Kept original: "+key)
+	c.check(c.objects().Delete(c.ctx(), []string{key}))
+	c.awaitDelete(index, "is erased")
+	c.check(c.leader().Restart())
+	c.check(c.WaitReady(c.ctx()))
+
+	rest := without(points, isNorth)
+	for _, again := range [][]byte{c.parquetOf(points), c.parquetOf(points[1:])} {
+		c.upload(key, again)
+		c.adopt("wind", "old", "--yes").expect(t, 3, "would return")
+	}
+	c.check(holdsExactly(c.ctx(), c.client(), "wind", time.Second, rest))
+	c.upload(key, c.parquetOf(rest))
+	c.adopt("wind", "old", "--yes").expect(t, 0, "Adopted 1 file")
+	c.check(holdsExactly(c.ctx(), c.client(c.Nodes(model.Reader)[0]), "wind", time.Second, rest))
+	c.awaitDelete(index, "is erased")
+	c.keelson("audit")
+}

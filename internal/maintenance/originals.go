@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
@@ -26,6 +27,9 @@ func (l *leader) checkOriginals(ctx context.Context) time.Duration {
 	}
 	first := firstKept(view, garbage.MaxChecked)
 	check := &logpb.OriginalsCheck{Checked: uint32(len(first)), Gone: l.goneAmong(ctx, view, first)}
+	if view.Level() >= level.Seven {
+		check.Erased = view.Jobs().ErasedAmong(check.Gone, view.Deletes())
+	}
 	if _, err := l.commit(ctx, &logpb.JobsCommand{Change: &logpb.JobsCommand_Note_{Note: &logpb.JobsCommand_Note{Originals: check}}}); err != nil {
 		return rest
 	}

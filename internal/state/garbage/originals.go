@@ -18,7 +18,8 @@ import (
 // An adopted file gets a tombstone like any other. But its original must be remembered once that has been collected, or
 // the next adoption would bring back its rows, or list a key that a late DELETE can still reach. So the tombstone
 // then moves to one of two queues: that of the kept originals, until their owner deletes them, or that of the
-// condemned ones, for good.
+// condemned ones, for good. A kept one that may have held erased rows joins the latter once it is gone, since its owner
+// may upload it again.
 
 const (
 	// maxOriginals bounds both queues together, and the adopted files that may yet join them.
@@ -228,22 +229,59 @@ func (v *Bin) lastRanks() map[string]uint64 {
 // ForgetOriginals takes the leader's finding that some of the first kept originals have left the bucket. The others go to
 // the back. It goes by ids, so it forgets nothing wrongly if the queue has moved since.
 func (s *State) ForgetOriginals(check *logpb.OriginalsCheck) {
-	gone, checked := map[string]bool{}, s.kept
-	for _, id := range check.GetGone() {
-		gone[string(id)] = true
-	}
+	gone, erased := setOf(check.GetGone()), setOf(check.GetErased())
+	checked, remembered := s.kept, s.kept.Len()+s.condemned.Len()
 	below := checked.First() + min(uint64(check.GetChecked()), checked.Len(), MaxChecked)
 	for t := range tombstonesIn(checked) {
 		if t.Number >= below {
 			break
 		}
-		if alias, _ := model.ParseAlias(t.Key); !gone[string(alias.ID[:])] {
+		switch alias, _ := model.ParseAlias(t.Key); {
+		case !gone[string(alias.ID[:])]:
 			s.pushTombstone(&s.kept, t)
+		case erased[string(alias.ID[:])] && t.Burial.GetOriginal() != nil:
+			// Like a lost one, it bars no later upload to its key, unless that holds erased rows.
+			alias.Owned, t.Burial.Original.Lost = false, true
+			s.pushTombstone(&s.condemned, Tombstone{Key: alias.Key(), Burial: t.Burial})
 		}
 	}
-	if s.kept.Forget(below); s.kept.Len() < checked.Len() {
-		s.adoptions = &logpb.Adoptions{Last: s.adoptions.Last, Count: s.adoptions.Count - min(s.adoptions.Count, checked.Len()-s.kept.Len())}
+	s.kept.Forget(below)
+	if forgotten := remembered - s.kept.Len() - s.condemned.Len(); forgotten > 0 {
+		s.adoptions = &logpb.Adoptions{Last: s.adoptions.Last, Count: s.adoptions.Count - min(s.adoptions.Count, forgotten)}
 	}
+}
+
+func setOf(ids [][]byte) map[string]bool {
+	set := map[string]bool{}
+	for _, id := range ids {
+		set[string(id)] = true
+	}
+	return set
+}
+
+// ErasedAmong returns the ids of those among the first kept originals, with some ids, that may hold the rows of one of some
+// deletes. Those have their records. A drop does not count, since its rows may be adopted again.
+func (v *Bin) ErasedAmong(ids [][]byte, deletes []*logpb.Erasure) (erased [][]byte) {
+	asked, byTable := setOf(ids), map[string][]*logpb.Erasure{}
+	for _, erasure := range deletes {
+		if table := rawTableOf(erasure); !erasure.Record.Drop {
+			byTable[table] = append(byTable[table], erasure)
+		}
+	}
+	for t := range v.Kept() {
+		if t.Number >= v.kept.First()+MaxChecked {
+			break
+		}
+		if alias, _ := model.ParseAlias(t.Key); asked[string(alias.ID[:])] && t.mayHoldRowsOfAny(byTable) {
+			erased = append(erased, alias.ID[:])
+		}
+	}
+	return erased
+}
+
+// mayHoldRowsOfAny takes the deletes by rawTableOf.
+func (t Tombstone) mayHoldRowsOfAny(byTable map[string][]*logpb.Erasure) bool {
+	return slices.ContainsFunc(byTable[t.Burial.GetTable()], t.MayHoldRowsOf) || slices.ContainsFunc(byTable[anyTable], t.MayHoldRowsOf)
 }
 
 // InheritCondemned bars, in a restored state, the originals that the history which it ends may have sent a DELETE for.
@@ -288,7 +326,7 @@ func (s *State) InheritErased(files iter.Seq[model.File], isHidden func(*model.F
 		if known[alias.ID] || live[use{burial.Table, alias.Original()}] {
 			continue
 		}
-		if slices.ContainsFunc(byTable[burial.Table], t.MayHoldRowsOf) || slices.ContainsFunc(byTable[anyTable], t.MayHoldRowsOf) {
+		if t.mayHoldRowsOfAny(byTable) {
 			known[alias.ID], burial.Original.Lost = true, true
 			s.pushTombstone(&s.kept, t)
 			s.adoptions = &logpb.Adoptions{Last: max(s.LastAdoption(), 1), Count: s.adoptions.GetCount() + 1}
@@ -296,7 +334,7 @@ func (s *State) InheritErased(files iter.Seq[model.File], isHidden func(*model.F
 	}
 }
 
-// originalsAmong yields those that may still be in the bucket, with their tables and spans. That of a live file counts as
+// originalsAmong yields those that may still be in the bucket, or be put back, with their tables and spans. That of a live file counts as
 // kept, since no DELETE of it can have been sent.
 func (v *Bin) originalsAmong(files iter.Seq[model.File]) iter.Seq2[model.Alias, *logpb.Burial] {
 	return func(yield func(model.Alias, *logpb.Burial) bool) {
@@ -307,6 +345,11 @@ func (v *Bin) originalsAmong(files iter.Seq[model.File]) iter.Seq2[model.Alias, 
 				original = &logpb.KeptOriginal{MinTime: math.MinInt64, MaxTime: math.MaxInt64, Seen: alias.Rank}
 			}
 			if !yield(alias, &logpb.Burial{Table: t.Burial.GetTable(), Original: original}) {
+				return
+			}
+		}
+		for t := range tombstonesIn(v.condemned) {
+			if alias, _ := model.ParseAlias(t.Key); !alias.Owned && !yield(alias, t.Burial) {
 				return
 			}
 		}

@@ -418,7 +418,9 @@ type OriginalsCheck struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Checked uint32                 `protobuf:"varint,1,opt,name=checked,proto3" json:"checked,omitempty"`
 	// The ids of the files whose originals have left the bucket.
-	Gone          [][]byte `protobuf:"bytes,2,rep,name=gone,proto3" json:"gone,omitempty"`
+	Gone [][]byte `protobuf:"bytes,2,rep,name=gone,proto3" json:"gone,omitempty"`
+	// From level 7: those among them that may have held the rows of a delete. They are remembered for good.
+	Erased        [][]byte `protobuf:"bytes,3,rep,name=erased,proto3" json:"erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -463,6 +465,13 @@ func (x *OriginalsCheck) GetChecked() uint32 {
 func (x *OriginalsCheck) GetGone() [][]byte {
 	if x != nil {
 		return x.Gone
+	}
+	return nil
+}
+
+func (x *OriginalsCheck) GetErased() [][]byte {
+	if x != nil {
+		return x.Erased
 	}
 	return nil
 }
@@ -831,10 +840,11 @@ const file_keelson_log_v1_objects_proto_rawDesc = "" +
 	"\x04meta\x18\x05 \x01(\fR\x04meta\"5\n" +
 	"\tAdoptions\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\">\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"V\n" +
 	"\x0eOriginalsCheck\x12\x18\n" +
 	"\achecked\x18\x01 \x01(\rR\achecked\x12\x12\n" +
-	"\x04gone\x18\x02 \x03(\fR\x04gone\"s\n" +
+	"\x04gone\x18\x02 \x03(\fR\x04gone\x12\x16\n" +
+	"\x06erased\x18\x03 \x03(\fR\x06erased\"s\n" +
 	"\n" +
 	"Revocation\x12\x16\n" +
 	"\x06tables\x18\x01 \x03(\tR\x06tables\x12\x14\n" +
