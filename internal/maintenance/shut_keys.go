@@ -1,11 +1,10 @@
 package maintenance
 
 import (
-	"context"
 	"maps"
 	"sync"
 
-	"github.com/tidewell-grid/keelson/internal/fence"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 )
 
 // shutKeys holds what the failed attempts to seal a job have achieved: for each key that has an object, whether that was
@@ -15,6 +14,8 @@ type shutKeys struct {
 	mu    sync.Mutex
 	taken map[string]bool
 }
+
+func newShutKeys() *shutKeys { return &shutKeys{taken: map[string]bool{}} }
 
 func (s *shutKeys) get(key string) (taken, shut bool) {
 	s.mu.Lock()
@@ -37,16 +38,14 @@ func (s *shutKeys) put(key string, taken bool) {
 	s.taken[key] = taken
 }
 
-func newShutKeys() *shutKeys { return &shutKeys{taken: map[string]bool{}} }
-
-// sealKeys returns those that had an object already.
-func (w *worker) sealKeys(ctx context.Context, keys []string) (taken []string, err error) {
+// sealKeys seals those of a job's keys that no earlier attempt has. It returns the ones that had an object already.
+func (w *worker) sealKeys(job *logpb.Job, seal func(key string) (taken bool, _ error)) (taken []string, err error) {
 	achieved := newShutKeys()
-	taken, err = w.keysWhere(keys, func(key string) (bool, error) {
+	taken, err = w.keysWhere(job.Outputs, func(key string) (bool, error) {
 		if taken, shut := w.shut.get(key); shut {
 			return taken, nil
 		}
-		taken, err := fence.Seal(ctx, w.Bucket, key)
+		taken, err := seal(key)
 		if err == nil {
 			achieved.put(key, taken)
 		}
@@ -55,5 +54,6 @@ func (w *worker) sealKeys(ctx context.Context, keys []string) (taken []string, e
 	if err != nil {
 		w.shut.add(achieved, w.Replica.View().Jobs().Reserved)
 	}
+	w.noteTaken(job, taken)
 	return taken, err
 }

@@ -132,8 +132,7 @@ func (l *leader) awaitSeals(ctx context.Context, job *logpb.Job) (sealed bool) {
 	step := l.progress.begin(nil, "the sealing of an earlier term's job", 0)
 	defer step.end()
 	for failures := 0; ; failures++ {
-		taken, err := l.keysWhere(job.Outputs, func(key string) (bool, error) { return l.sealOrFind(ctx, key) })
-		l.noteTaken(job, taken)
+		_, err := l.sealKeys(job, func(key string) (bool, error) { return l.sealOrFind(ctx, key) })
 		if err == nil {
 			return true
 		}

@@ -2,6 +2,8 @@ package maintenance
 
 import (
 	"context"
+	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -24,5 +26,32 @@ func TestATakeoverPlansWhileOldJobsClose(t *testing.T) {
 		if took >= 3*commit {
 			t.Errorf("an intent and a landing took %v", took)
 		}
+	})
+}
+
+// The store answers for each key once, and for one of them only later. So no attempt can seal them all.
+func TestATakeoverKeepsTheSealsOfAFailedAttempt(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.rollUp("raw", "sums", time.Minute)
+		old := c.elect(inParts, on("create data/sums", hang))
+		sleepUntil(5 * time.Second)
+		c.feed(20 * time.Second)
+		sleepUntil(time.Minute + time.Second)
+		old.stop()
+		job := c.view().Jobs().Open()[0]
+		c.equal("it has several keys", len(job.Outputs) > 1, true)
+
+		var ailing []option
+		for i, key := range job.Outputs {
+			var answered atomic.Bool
+			ailing = append(ailing, on("create "+key, func(_ context.Context, call func() error) error {
+				if i == 0 && time.Since(epoch) < time.Minute+10*time.Second || answered.Swap(true) {
+					return errors.New("the connection was reset")
+				}
+				return call()
+			}))
+		}
+		c.elect(append(ailing, inParts)...)
+		c.until("the window", 20*time.Second, func() bool { return len(c.files("sums")) > 0 })
 	})
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/oklog/ulid/v2"
 
+	"github.com/tidewell-grid/keelson/internal/fence"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -214,8 +215,7 @@ func (w *worker) abandon(ctx context.Context, job *logpb.Job, failure error) {
 		defer step.end()
 		step.fail(failure)
 	}
-	taken, err := w.sealKeys(ctx, job.Outputs)
-	w.noteTaken(job, taken)
+	taken, err := w.sealKeys(job, func(key string) (bool, error) { return fence.Seal(ctx, w.Bucket, key) })
 	if err != nil {
 		w.setBack(ctx, job, errors.Join(failure, err))
 		return

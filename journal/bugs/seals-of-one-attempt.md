@@ -6,4 +6,4 @@
 
 **The fix.** A worker remembers the keys that a failed attempt has shut. That seed now lands in under 4 minutes, and 23 others in 5 to 135 s.
 
-**What is left.** A takeover seals an old job's keys in the same way. Its requests are repeated eagerly, and no run has shown it stuck, so it was not changed.
+**A takeover** had the same flaw, and now seals through the same function. No drawn run had shown it stuck, but `TestATakeoverKeepsTheSealsOfAFailedAttempt` does.

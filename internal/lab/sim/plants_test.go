@@ -7,7 +7,7 @@ var essentialPlants = []plant{
 			"for _, r := range w.responses { if r.GetTo() != c.Self.ID && r.GetType() == raftpb.MsgAppResp { c.sendRaft(r) } }\n"},
 	}},
 	{"skipping the seal", Once, nil, []edit{
-		{"maintenance/shut_keys.go", "taken, err := fence.Seal(ctx, w.Bucket, key)", "_ = fence.Seal; taken, err := false, error(nil)"},
+		{"maintenance/worker.go", "return fence.Seal(ctx, w.Bucket, key)", "_ = fence.Seal; return false, nil"},
 	}},
 	{"copies of an upload that share its key", Once, nil, []edit{
 		{"maintenance/copies.go", "store = store.Apart(", "_ = store.Apart("},
