@@ -93,9 +93,37 @@ A job that fails for all, as on a damaged file, is rehearsed at most 8 times in 
 
 The simulator then drew a run with an older fault. A follower with a troubled bucket was in a trial when it won the lead, and that trial ran on for 12 s. Trials and matches share one task, so it answered no pass meanwhile, and a rollup was late. A pass now ends that trial.
 
+## An executor that fails slowly
+
+The leader had to fail 14 calls in a row to lose a match. Each waits for a core and for its file, so that took 13 to 20 s on a busy core or a slow bucket. Two of 300 new lasting seeds failed so.
+
+| Option | |
+|---|---|
+| Give up after 1.5 s of failures | Kept only for rehearsals, which must not compete for memory. For the small call it would leave two runs as the evidence, so slow executors that all fail by chance would pass the lead round. |
+| All 14 at once | Not built. An executor that sticks would leave 14 calls behind, of the 16 that a table may have. |
+| One alone, then seven and six side by side | **Chosen.** The evidence is the same, in the time of three runs. |
+
+With calls of 0.8 s a rollup waited 13 to 16 s in each of ten seeds, and now waits 5.3 s in the median of 20, and 6.3 s at worst. The simulator lets calls wait side by side. If each needs 0.8 s of one core for itself, they stall instead, which also loses the match.
+A job that fails after 1.2 s cost the leader its term after 22.7 s, and now does after 6.9 s.
+
+## Bursts of trials on a throttled store
+
+Traces showed two causes.
+
+- At three refusals in ten, a checkpoint fails by chance now and then. Its next attempt lands a quarter of a second later, but each follower had by then sent 150 requests. A follower whose own calls fail now waits for that attempt.
+- At seven in ten, the leader is often cut off for 1.5 s, and a follower that has not yet seen enough failures tries the gate. Each kind of request went on until its own failures led by seven, in ever wider rounds.
+  The lead is now counted over all kinds too, and a round grows only by the lead of the successes. Such a trial takes 19 requests in the mean, and took 36.
+
+| The most that throttling multiplies five writers' requests by, in 10 s | Seeds | Median | Worst | Over the limit of 2.5 |
+|---|---|---|---|---|
+| Before | 30 | 1.87 | 2.72 | 1 |
+| Both changes | 100 | 1.85 | 2.22 | 0 |
+
+To have the leader check itself before any follower does was not built. It would delay every handover, and the job's own next attempt is a better check that costs nothing.
+
 ## What is left
 
-The leader must fail 14 rehearsals in a row, so that a chance failure which all share moves nothing. With a long job that takes longer than P4 allows.
+A fault late in a long job takes five attempts to move the lead: two of the job, a follower's rehearsal, and two of the leader's. That can be longer than P4 allows.
 
 A fault that shows only when an upload to the job's folder is stored moves nothing, as in the last release. To see it, a follower would have to store an object there, which P3's check rightly takes for a write past the fence.
 

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/lead"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -183,7 +184,7 @@ func TestAnUnfitStoreStopsWhoeverFindsIt(t *testing.T) {
 			<-n.done
 			c.equal(n.name+" is stopped", errors.Is(n.failure, bucket.ErrUnfit), true)
 		}
-		_, err := c.newNode("follower", unprobed, unfit).runner.Trial(c.ctx, false)
+		_, err := c.newNode("follower", unprobed, unfit).runner.Trial(c.ctx, lead.Chores{})
 		c.equal("the follower is stopped", errors.Is(err, bucket.ErrUnfit), true)
 		c.equal("size of the head", c.size(layout.HeadKey), -1)
 	})

@@ -21,6 +21,8 @@ const (
 	// passingRuns is the successes that pass a request. Each failure asks for two more, up to mostRuns, since
 	// no leader can be shown to do worse than a poor pass of few runs.
 	passingRuns, mostRuns = 8, 32
+	// A follower gives up once its failures lead its successes by more than hopelessLead.
+	hopelessLead = 6
 	// requestLimit is a follower's wait for one request.
 	requestLimit = 2 * stallAfter
 	// The leader gives way if two like writers would differ so less than once in a million times. That takes as many
@@ -43,6 +45,8 @@ type checker struct {
 	// once sends each request once, since a leader's work may have spent the budget for copies that a follower still has.
 	// Its writes and deletes change nothing.
 	once transfer.Store
+	// all counts the runs of all of a follower's requests.
+	all sharedTally
 }
 
 func (w *Runner) newChecker(progress *progress) *checker {
@@ -55,12 +59,12 @@ func (w *Runner) newChecker(progress *progress) *checker {
 func (c *checker) passing(n needs, wanted int, went func(tally)) (checks []task) {
 	for _, r := range n.requests {
 		checks = append(checks, func(ctx context.Context) error {
-			got, err := r.repeat(ctx, c.Runtime, wanted)
+			got, err := r.repeat(ctx, c.Runtime, wanted, &c.all)
 			went(got)
 			return err
 		})
 	}
-	for _, t := range slices.Concat(n.tasks, n.hanging) {
+	for _, t := range slices.Concat(n.tasks, n.samples, n.rehearsals, n.hanging) {
 		checks = append(checks, func(ctx context.Context) error { return c.unlessStalled(ctx, t) })
 	}
 	return checks
@@ -72,10 +76,17 @@ func (c *checker) matching(n needs, pass lead.Pass) (checks []task) {
 		checks = append(checks, func(ctx context.Context) error { return r.match(ctx, c.Runtime, pass) })
 	}
 	for _, t := range n.tasks {
-		checks = append(checks, func(ctx context.Context) error { return c.match(ctx, t) })
+		checks = append(checks, func(ctx context.Context) error { return c.match(ctx, t, inARow) })
+	}
+	for _, t := range n.samples {
+		checks = append(checks, func(ctx context.Context) error { return c.match(ctx, t, sideBySide) })
+	}
+	for _, t := range n.rehearsals {
+		checks = append(checks, func(ctx context.Context) error { return c.match(ctx, t, briefly) })
 	}
 	for _, t := range n.hanging {
-		checks = append(checks, func(ctx context.Context) error { return c.matchOverlapping(ctx, t, pass) })
+		// Each begins once the follower would have finished the one before, so on a leader that is as quick they do not compete for its link.
+		checks = append(checks, func(ctx context.Context) error { return c.anyOf(ctx, hangingRuns, max(runSpacing, pass.Took), t) })
 	}
 	return checks
 }
@@ -83,8 +94,9 @@ func (c *checker) matching(n needs, pass lead.Pass) (checks []task) {
 // A request is a check that may fail by chance, so writers are compared over many runs of it.
 type request func(ctx context.Context, run int) error
 
-// repeat makes runs side by side until enough have succeeded. It fails at an error that is no chance, or once most runs fail.
-func (r request) repeat(ctx context.Context, runtime machine.Runtime, wanted int) (got tally, _ error) {
+// repeat makes runs side by side until enough have succeeded. It fails at an error that is no chance, or once most runs fail,
+// be it of this request or of all in the trial. So a store that refuses most requests gets few.
+func (r request) repeat(ctx context.Context, runtime machine.Runtime, wanted int, all *sharedTally) (got tally, _ error) {
 	for width := min(wanted, 2); width > 0; {
 		errs := make([]error, width)
 		failure := machine.Each(runtime, errs, func(i int, _ error) error {
@@ -95,14 +107,15 @@ func (r request) repeat(ctx context.Context, runtime machine.Runtime, wanted int
 			got.count(err)
 		}
 		final := errors.Is(failure, bucket.ErrDenied) || errors.Is(failure, layout.ErrHeadDamaged) || ctx.Err() != nil
-		if failure != nil && final || got.failed > min(got.succeeded+6, mostRuns) {
+		hopeless := all.count(errs).hopeless() || got.hopeless() || got.failed > mostRuns
+		if failure != nil && (final || hopeless) {
 			return got, failure
 		}
 		goal := wanted
 		if wanted > 1 {
 			goal = min(wanted+2*got.failed, mostRuns)
 		}
-		width = min(goal-got.succeeded, 2+3*got.succeeded)
+		width = min(goal-got.succeeded, 2+3*max(0, got.succeeded-got.failed))
 	}
 	return got, nil
 }
@@ -160,6 +173,7 @@ func (t *tally) count(err error) {
 	}
 }
 
+func (t tally) hopeless() bool { return t.failed > t.succeeded+hopelessLead }
 func (t tally) runs() int      { return t.succeeded + t.failed }
 func (t tally) share() float64 { return float64(t.succeeded) / float64(max(1, t.runs())) }
 
@@ -176,6 +190,22 @@ func (t tally) fit() float64 {
 		return 0
 	}
 	return float64(t.succeeded)*math.Log(t.share()) + float64(t.failed)*math.Log(1-t.share())
+}
+
+// sharedTally is a tally that several tasks add to.
+type sharedTally struct {
+	mu  sync.Mutex
+	sum tally
+}
+
+// count returns the sum.
+func (s *sharedTally) count(errs []error) tally {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, err := range errs {
+		s.sum.count(err)
+	}
+	return s.sum
 }
 
 // A task is a check of several steps, which one success passes.
@@ -203,34 +233,51 @@ func (c *checker) unlessStalled(ctx context.Context, t task) error {
 	return nil
 }
 
-// match fails if a task stalls, or fails more often in a row than luck explains.
-func (c *checker) match(ctx context.Context, t task) (err error) {
-	for range beyondLuck {
-		switch err = c.unlessStalled(ctx, t); {
-		case err == nil, errors.Is(err, errNoEvidence):
-			return nil
-		case errors.Is(err, errStalled), errors.Is(err, bucket.ErrUnfit), c.Runtime.Sleep(ctx, runSpacing) != nil:
+// A persistence says how many runs of a task a leader makes next, when so many have failed in so long.
+type persistence func(failed int, took time.Duration) (runs int)
+
+// inARow is for tasks whose runs would compete for the link.
+func inARow(failed int, _ time.Duration) int { return min(1, beyondLuck-failed) }
+
+// sideBySide takes the time of three runs, however slowly they fail.
+func sideBySide(failed int, _ time.Duration) int { return min(beyondLuck/2, beyondLuck-failed) }
+
+// briefly is for whole jobs, which must not compete for the memory, and which have failed twice already. To fail twice
+// more, and for as long as a stall takes, is as telling as one silent run.
+func briefly(failed int, took time.Duration) int {
+	if failed >= 2 && took >= stallAfter {
+		return 0
+	}
+	return inARow(failed, took)
+}
+
+// match fails if a run of a task stalls, or if every run fails. The first is alone, since it may stick for good.
+func (c *checker) match(ctx context.Context, t task, next persistence) error {
+	began := c.Runtime.Now()
+	for failed, runs := 0, 1; ; {
+		err := c.anyOf(ctx, runs, runSpacing, func(ctx context.Context) error { return c.unlessStalled(ctx, t) })
+		failed += runs
+		runs = next(failed, c.Runtime.Now().Sub(began))
+		if err == nil || runs == 0 || errors.Is(err, errStalled) || errors.Is(err, bucket.ErrUnfit) || ctx.Err() != nil {
 			return err
 		}
 	}
-	return err
 }
 
-// matchOverlapping fails if every run of a task does. Each begins once the follower would have finished the one before, so
-// on a leader that is as quick they do not compete for its link.
-func (c *checker) matchOverlapping(ctx context.Context, t task, pass lead.Pass) error {
+// anyOf begins runs of a task so far apart, until one has not failed. It returns the errors of all, or none.
+func (c *checker) anyOf(ctx context.Context, runs int, spacing time.Duration, t task) error {
 	var excused atomic.Bool
-	runs := c.Runtime.NewGroup()
-	for i := 0; i < hangingRuns && !excused.Load() && ctx.Err() == nil; i++ {
-		runs.Go(func() {
-			if err := t(ctx); err == nil || errors.Is(err, errNoEvidence) {
+	group, errs := c.Runtime.NewGroup(), make([]error, runs)
+	for i := 0; i < runs && !excused.Load() && ctx.Err() == nil; i++ {
+		group.Go(func() {
+			if errs[i] = t(ctx); errs[i] == nil || errors.Is(errs[i], errNoEvidence) {
 				excused.Store(true)
 			}
 		})
-		_ = c.Runtime.Sleep(ctx, max(runSpacing, pass.Took)) // The loop sees ctx end.
+		_ = c.Runtime.Sleep(ctx, spacing) // The loop sees ctx end.
 	}
-	if runs.Wait(); excused.Load() {
+	if group.Wait(); excused.Load() {
 		return nil
 	}
-	return errOutdone
+	return errors.Join(append(errs, ctx.Err())...)
 }

@@ -37,6 +37,8 @@ const (
 type needs struct {
 	requests []request
 	tasks    []task
+	// samples are small calls to the executor, and rehearsals are whole ones.
+	samples, rehearsals []task
 	// hanging are tasks that fail by a long silence, so the leader's runs of them overlap.
 	hanging []task
 }
@@ -66,7 +68,7 @@ func (c *checker) needsOf(view *state.View, u undone) (n needs, _ error) {
 	}
 	job := u.job
 	if u.rehearsed {
-		return needs{tasks: []task{func(ctx context.Context) error { return c.rehearse(ctx, view, job) }}}, nil
+		return needs{rehearsals: []task{func(ctx context.Context) error { return c.rehearse(ctx, view, job) }}}, nil
 	}
 	for i, key := range job.Outputs[:min(len(job.Outputs), 2)] {
 		if i == 0 || job.Kind == jobs.Checkpoint { // That has two folders.
@@ -81,7 +83,7 @@ func (c *checker) needsOf(view *state.View, u undone) (n needs, _ error) {
 		}
 		file := &inputs[0]
 		n.requests = append(n.requests, c.read(file.Key, min(int64(file.Bytes), checkBytes)))
-		n.tasks = []task{func(ctx context.Context) error { return c.executeSample(ctx, view, job, file) }}
+		n.samples = []task{func(ctx context.Context) error { return c.executeSample(ctx, view, job, file) }}
 	case jobs.Collection:
 		for oldest := range view.Jobs().Queued(jobs.BatchOf(job)) {
 			n.requests = append(n.requests, func(ctx context.Context, _ int) error { return c.once.Delete(ctx, []string{oldest.Key}) })

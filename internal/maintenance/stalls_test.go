@@ -185,6 +185,61 @@ func TestALeaderWhoseExecutorAloneFailsLateInAJobGivesWay(t *testing.T) {
 	}
 }
 
+// failingSlowly takes so long over each call with so many files, and then fails a share of them.
+func (c *cluster) failingSlowly(files int, takes time.Duration, share float64) option {
+	fail := sometimes(share, errors.New("out of memory"))
+	return using(toy{afterRead: func(ctx context.Context, inputs []model.File) error {
+		if len(inputs) < files {
+			return nil
+		}
+		c.sleep(takes)
+		return fail(ctx, func() error { return nil })
+	}})
+}
+
+// handoverFrom returns how long a leader stays whose executor fails slowly at a rollup of two files.
+func (c *cluster) handoverFrom(files int, takes time.Duration) time.Duration {
+	c.dueWindow()
+	c.write("raw", point(-10*time.Minute, "c", 4))
+	w, _ := c.newWriters(c.failingSlowly(files, takes, 1), c.failingSlowly(files, takes, 0))
+	took := c.until("the lead moves", time.Minute, func() bool { return w.moved() > 0 })
+	c.until("the rollup", takes+time.Second, func() bool { return aRollup.done(c) })
+	return took
+}
+
+func TestALeaderWhoseExecutorAloneFailsSlowlyGivesWayInTime(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		if took := c.handoverFrom(1, 700*time.Millisecond); took > 5*time.Second {
+			t.Errorf("it took %v", took)
+		}
+	})
+}
+
+func TestALeaderWhoseExecutorAloneFailsLateInALongJobGivesWayInTime(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		const job = 1200 * time.Millisecond
+		took := c.handoverFrom(2, job)
+		if took > 5*job+3*time.Second {
+			t.Errorf("it took %v, which is more than five attempts", took)
+		}
+		known.Bug(t, unless(took <= 5*time.Second, fmt.Sprint("it took ", took)))
+	})
+}
+
+func TestSlowExecutorsThatAllFailByChanceMoveNothing(t *testing.T) {
+	need.Long(t)
+	scenario(t, func(c *cluster) {
+		erratic := c.failingSlowly(1, 700*time.Millisecond, 0.4)
+		c.rollUp("raw", "sums", time.Second)
+		w, _ := c.newWriters(erratic, erratic, erratic)
+		for range 60 {
+			c.write("raw", point(time.Since(epoch), "a", 1))
+			time.Sleep(5 * time.Second)
+		}
+		c.equal("moves", w.moved(), 0)
+	})
+}
+
 func TestAJobThatFailsLateForAllMovesNothingAndIsSeldomRehearsed(t *testing.T) {
 	for name, fault := range faultsLateInAJob {
 		t.Run(name, func(t *testing.T) {

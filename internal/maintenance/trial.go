@@ -17,6 +17,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 )
@@ -52,6 +53,8 @@ type undone struct {
 	// attempt tells apart the failures that each deserve a prompt trial.
 	attempt   string
 	rehearsed bool
+	// throttledOnce is set if its only failure was that the store refused too many requests.
+	throttledOnce bool
 }
 
 func undoneJob(job *logpb.Job) undone {
@@ -89,7 +92,9 @@ func (u undone) exactly() string {
 func undoneWork(view *state.View) (found []undone) {
 	setbacks := slices.SortedStableFunc(failures(view), func(a, b *logpb.Setback) int { return cmp.Compare(b.Job.Index, a.Job.Index) })
 	for _, setback := range setbacks {
-		found = append(found, undoneJob(setback.Job))
+		u := undoneJob(setback.Job)
+		u.throttledOnce = setback.Attempts == 1 && strings.HasSuffix(setback.Failure, bucket.ErrThrottled.Error())
+		found = append(found, u)
 	}
 	for t := range view.Jobs().Tables() {
 		for _, d := range t.FinalDeletes() {
@@ -139,7 +144,7 @@ type trialRest struct {
 // Trial tries one piece of work that this node's leader may be failing at, if any has rested enough,
 // and reports a pass. For a leader that is cut off from the bucket, that includes a gate which it has passed.
 // It changes nothing in the bucket. It must not be called twice at once.
-func (w *Runner) Trial(ctx context.Context, cutOff bool) (lead.Pass, error) {
+func (w *Runner) Trial(ctx context.Context, chores lead.Chores) (lead.Pass, error) {
 	runtime, view, t := w.deps.Runtime, w.deps.Replica.View(), &w.trials
 	if view == nil || !view.Started() || view.Jobs().Halt() != "" {
 		return lead.Pass{}, nil
@@ -149,12 +154,14 @@ func (w *Runner) Trial(ctx context.Context, cutOff bool) (lead.Pass, error) {
 	}
 	began, work := runtime.Now(), undoneWork(view)
 	maps.DeleteFunc(t.rests, func(_ string, r trialRest) bool { return began.Sub(r.began) > 2*(r.length+maxTrialRest) })
-	if cutOff || !gateIsOpen(t.head, view) {
+	if chores.CutOff || !gateIsOpen(t.head, view) {
 		work = slices.Insert(work, 0, undone{name: theGate})
 	}
 	seen := map[string]bool{}
 	for _, u := range work {
-		if seen[u.name] { // The latest of each kind on each table stands for the others.
+		// The latest of each kind on each table stands for the others. A store that turns this writer away too may
+		// well let the leader's next attempt through, which is under way in a moment and costs far less than a trial.
+		if seen[u.name] || u.throttledOnce && chores.Troubled {
 			continue
 		}
 		seen[u.name] = true
@@ -163,7 +170,7 @@ func (w *Runner) Trial(ctx context.Context, cutOff bool) (lead.Pass, error) {
 		if began.Sub(last.began) < rest {
 			continue
 		}
-		if u.name == theGate && !cutOff && w.findsGateOpen(ctx) { // That was no trial, so the gate may be tried as soon as a job is late to pass it.
+		if u.name == theGate && !chores.CutOff && w.findsGateOpen(ctx) { // That was no trial, so the gate may be tried as soon as a job is late to pass it.
 			return lead.Pass{}, nil
 		}
 		pass, err := w.try(ctx, u)

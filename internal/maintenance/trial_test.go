@@ -134,7 +134,7 @@ func (c *cluster) newWriters(options ...option) (*writers, []*node) {
 		c.running.Go(func() {
 			for machine.System().Sleep(c.ctx, 100*time.Millisecond) == nil {
 				if w.wantTrial(n) {
-					if pass, _ := n.runner.Trial(c.ctx, false); pass != (lead.Pass{}) {
+					if pass, _ := n.runner.Trial(c.ctx, lead.Chores{}); pass != (lead.Pass{}) {
 						w.offer(n, pass)
 					}
 				}
@@ -497,7 +497,7 @@ func TestATrialChangesOnlyItsProbe(t *testing.T) {
 // passes gives a follower a trial of the gate, and one of a job.
 func (c *cluster) passes(follower *node) bool {
 	for range 2 {
-		pass, err := follower.runner.Trial(c.ctx, false)
+		pass, err := follower.runner.Trial(c.ctx, lead.Chores{})
 		if c.check(err); pass != (lead.Pass{}) {
 			return true
 		}
@@ -556,7 +556,7 @@ func TestAFollowerThatStartsAfterASharedFaultTakesNoLead(t *testing.T) {
 		leader.set(healthy)
 		follower := c.newNode("follower")
 		for range 2 {
-			pass, err := follower.runner.Trial(c.ctx, false)
+			pass, err := follower.runner.Trial(c.ctx, lead.Chores{})
 			c.check(err)
 			matched, err := leader.runner.Match(c.ctx, pass)
 			c.equal("the leader's answer", []any{matched, err}, []any{true, nil})
@@ -604,5 +604,47 @@ func TestALeaderThatCannotMaintainGivesWayOnASlowBucket(t *testing.T) {
 		c.until("the rollup", 30*time.Second, func() bool { return aRollup.done(c) })
 		time.Sleep(time.Minute)
 		c.equal("moves", w.moved(), 1)
+	})
+}
+
+// The leader's next attempt costs a few requests, and each follower's trial on such a store over a hundred.
+func TestAThrottledFollowerWaitsForTheLeadersSecondAttempt(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.dueWindow()
+		c.elect(on("range data", failWith(bucket.ErrThrottled)))
+		failed := func(times uint32) func() bool {
+			return func() bool { return len(c.setbacks()) > 0 && c.setbacks()[0].Attempts == times }
+		}
+		tries := func(name string, troubled bool) bool {
+			follower := c.newNode(name)
+			for range 2 {
+				_, err := follower.runner.Trial(c.ctx, lead.Chores{Troubled: troubled})
+				c.check(err)
+			}
+			return len(follower.answers("range data")) > 0
+		}
+		c.until("the first failure", time.Minute, failed(1))
+		c.equal("a sound follower and a troubled one try", []bool{tries("sound", false), tries("troubled", true)}, []bool{true, false})
+		c.until("the second failure", time.Minute, failed(2))
+		c.equal("a troubled one tries then", tries("later", true), true)
+	})
+}
+
+func TestATrialOnAStoreThatRefusesMostRequestsSendsFew(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		const trials = 100
+		c.elect()
+		time.Sleep(time.Second)
+		var requests atomic.Int64
+		count := func(_ context.Context, call func() error) error { requests.Add(1); return call() }
+		follower := c.newNode("follower", onBucket(sometimes(0.7, bucket.ErrThrottled)), onBucket(count))
+		for range trials {
+			_, err := follower.runner.Trial(c.ctx, lead.Chores{CutOff: true})
+			c.check(err)
+			time.Sleep(maxTrialRest)
+		}
+		if mean := requests.Load() / trials; mean > 27 {
+			t.Errorf("a trial took %d requests", mean)
+		}
 	})
 }

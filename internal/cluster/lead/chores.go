@@ -14,8 +14,9 @@ type Chores struct {
 	Pace    time.Duration
 	Doubted bool
 	// Trial is the leader's term if that is behind. This follower should then make a trial, of the gate if the leader is CutOff.
-	Trial  uint64
-	CutOff bool
+	// It is Troubled if more than a few of its own calls have lately failed.
+	Trial            uint64
+	CutOff, Troubled bool
 	// Rival, unless it is zero, is a follower whose Pass this leader should try to match.
 	Rival uint64
 	Pass  Pass
@@ -65,7 +66,7 @@ func (p *Policy) planChores(o *Observation, leader Writer) {
 	// On a store that refuses most requests a trial passes only by luck.
 	failing := p.failures > 0 && p.bucketWait >= timers.SlowBucket
 	if p.office == nil && leader.GetBehind() && !failing && !p.mostlyFails() {
-		p.chores.Trial = p.term
+		p.chores.Trial, p.chores.Troubled = p.term, p.troubledCalls() > fewStumbles
 	}
 }
 

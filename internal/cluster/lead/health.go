@@ -157,9 +157,12 @@ func (m *Meter) mostlyFails() bool {
 	return 2*bits.OnesCount32(m.failed) >= recentCalls && bits.TrailingZeros32(m.failed) < mended
 }
 
+// troubledCalls counts the recentCalls in which a request has failed.
+func (m *Meter) troubledCalls() int { return bits.OnesCount32(m.failed | m.stumbled) }
+
 // luck returns for how long this writer's calls could get through on a bucket that turns all away alike.
 func (m *Meter) luck() time.Duration {
-	switch call, troubled := max(m.lastCall, m.usualCall), bits.OnesCount32(m.failed|m.stumbled); {
+	switch call, troubled := max(m.lastCall, m.usualCall), m.troubledCalls(); {
 	case troubled == 0:
 		return luckyFirstCalls * call
 	case troubled <= fewStumbles:

@@ -122,9 +122,8 @@ func TestAChangeIsPassedOnAgainWhenItsConnectionIsReplaced(t *testing.T) {
 // also tries the ledger five times, through itself and one peer.
 const requestsPerWriter, requestsForLedger = 7, 10
 
-// Any 30 s should keep within burstAim times the budget, though the refusals may fall badly by chance. That they do not
-// is an open bug, which may not grow past burstCeiling.
-const burstAim, burstCeiling = 1.2, 1.5
+// burstFactor bounds any 30 s, in which the refusals may fall badly by chance.
+const burstFactor = 1.2
 
 func TestThrottlingKeepsTheRequestsWithinTheirBudget(t *testing.T) {
 	need.Long(t)
@@ -145,7 +144,7 @@ func TestThrottlingKeepsTheRequestsWithinTheirBudget(t *testing.T) {
 				}
 				mean, most = mean+all/float64(spells), max(most, all)
 			}
-			if mean > budget || most > burstCeiling*budget {
+			if mean > budget || most > burstFactor*budget {
 				t.Errorf("with %d writers down and %v throttled, there were %.1f requests a second, and %.1f in the worst 30 s", down, share, mean, most)
 			}
 		}
@@ -378,4 +377,22 @@ func TestAStarvedLeaderThatSavesNothingGivesWayInTime(t *testing.T) {
 		leader.dropsData = true
 		s.demandWithin("nothing was saved", chores.keepBusy([]*Node{leader}, 30*time.Second).saveGap, leadWithin)
 	})
+}
+
+// Each run of the leader's check takes long to fail: it waits for the core, or for the file.
+func TestALeaderWhoseExecutorFailsSlowlyGivesWayInTime(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	for name, hardship := range map[string]func(*Node){
+		"one core":      func(n *Node) { n.Computing = 800 * time.Millisecond },
+		"a slow bucket": func(n *Node) { n.BucketLatency = 400 * time.Millisecond },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := Start(t, Config{Writers: 3})
+			chores := s.withPolicies()
+			chores.onAll(hardship)
+			s.Leader().ReadsFail = true
+			s.demandWithin("a rollup was due", chores.keepBusy(nil, 15*time.Second).rollupGap, leadWithin)
+		})
+	}
 }
