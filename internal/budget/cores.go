@@ -53,7 +53,7 @@ const entryFee = 100 * time.Microsecond
 func newScheduler(cfg Config, brake *brake) *scheduler {
 	s := &scheduler{size: max(cfg.Cores, 2), brake: brake}
 	if cfg.Quota > 0 {
-		s.quota = newQuota(cfg.Quota, cfg.CPUTime)
+		s.quota = newQuota(cfg)
 	}
 	for _, work := range slices.Sorted(maps.Keys(weights)) {
 		q := &queue{scheduler: s, work: work, weight: weights[work], most: s.size}
