@@ -62,6 +62,42 @@ func TestPastItsCapacityANodeAnswersAllThatItCanAndRefusesMostOfTheRestAtOnce(t 
 	}
 }
 
+func TestPastItsCapacityANodeSoonAnswersWithNoLineAndRecoversOnceThatEnds(t *testing.T) {
+	const count, each, capacity = 20, 50 * time.Millisecond, 200 // It works on ten at once.
+	synctest.Test(t, func(t *testing.T) {
+		p, working := newPlaces(count), make(chan struct{}, capacity*each/time.Second)
+		var all sync.WaitGroup
+		offer := func(rate time.Duration, seconds int) (answered, late, refused *atomic.Int64) {
+			answered, late, refused = new(atomic.Int64), new(atomic.Int64), new(atomic.Int64)
+			for range int(rate) * seconds {
+				time.Sleep(time.Second / rate)
+				all.Go(func() {
+					began := time.Now()
+					if p.take(t.Context()) != nil {
+						refused.Add(1)
+						return
+					}
+					defer p.leave()
+					working <- struct{}{}
+					time.Sleep(each)
+					<-working
+					if answered.Add(1); time.Since(began) > 2*each {
+						late.Add(1)
+					}
+				})
+			}
+			return answered, late, refused
+		}
+		offer(capacity*3/2, 4)
+		answered, late, _ := offer(capacity*3/2, 10)
+		offer(capacity/2, 2)
+		_, _, refused := offer(capacity*3/2, 1)
+		if all.Wait(); answered.Load() < capacity*10*99/100 || late.Load() > 0 || refused.Load() > 0 {
+			t.Errorf("it answered %d, of which %d were late, and then refused %d of a burst", answered.Load(), late.Load(), refused.Load())
+		}
+	})
+}
+
 func TestAQueryThatWaitsForAPlaceReadsTheStateOfItsArrival(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newFakeNode()
