@@ -20,6 +20,8 @@ type vectorTest struct {
 	fields []string
 	key    string
 	root   sieve
+	// byValues is set if it looks at no tag.
+	byValues bool
 }
 
 // sieve clears the marks of the rows that fail a part of a condition.
@@ -33,7 +35,11 @@ type seriesRows struct {
 }
 
 func newVectorTest(condition influxql.Expr) *vectorTest {
-	return &vectorTest{fields: namesOfFields(condition), key: keyOf(condition), root: sieveOf(condition)}
+	isTag := func(ref *influxql.VarRef) bool { return !isField(ref) }
+	return &vectorTest{
+		fields: namesOfFields(condition), key: keyOf(condition), root: sieveOf(condition),
+		byValues: !slices.ContainsFunc(refsIn(condition), isTag),
+	}
 }
 
 // in returns the filter of one table, or nil for no test.
@@ -42,7 +48,7 @@ func (t *vectorTest) in(table string) *query.Filter {
 		return nil
 	}
 	return &query.Filter{
-		Fields: t.fields, Key: strconv.Quote(table) + t.key,
+		Fields: t.fields, ByValues: t.byValues, Key: strconv.Quote(table) + t.key,
 		Test: func(ctx context.Context, one query.SeriesPoints, times []int64, pass []bool) {
 			t.root(&seriesRows{seriesTags{matcher{ctx}, table, one.Series}, one.Fields, times}, pass)
 		},

@@ -21,6 +21,9 @@ type Filter struct {
 	// Test clears the marks of the rows that fail, given the rows' times. It is called from several goroutines
 	// at once, and may give any answer once its context has ended.
 	Test func(ctx context.Context, one SeriesPoints, rows []int64, pass []bool)
+	// ByValues is set if Test judges each row by nothing but its fields. It is then also given all rows of a row group at once,
+	// with no series, and with their positions for times.
+	ByValues bool
 	// Key stands for Test in the cache, so two functions with one key must agree.
 	Key string
 }
@@ -84,6 +87,8 @@ func (s *Snapshot) aggregateFiltered(ctx context.Context, selector Selector, how
 // passingPoints takes the points that pass a filter. Those of one series may come in several turns, and in any order of those.
 type passingPoints interface {
 	addSettled(SeriesPoints) error
+	// addNumbers is addSettled for some of one kind and field. It does not keep the list.
+	addNumbers(s *scannedSeries, field string, list *points.List) error
 	// restart drops all that it has taken.
 	restart()
 }
@@ -104,18 +109,24 @@ type filteredScan struct {
 	fields, spare points.Lists
 	spelled       []byte
 	times         []int64
+	last          *scannedSeries
+	tested        testedGroup
 }
 
 type scannedSeries struct {
 	series points.Series
 	seen   sightings
+	// next came behind it last time, and in most files does so again.
+	next *scannedSeries
+	// line is the one of an aggregate that it last added to.
+	line *line
 }
 
 func (s *Snapshot) sift(ctx context.Context, l listed, selector *Selector, into passingPoints) error {
 	l.files = byStart(l.files)
 	f := filteredScan{
 		selector: selector, into: into, series: map[points.Series]*scannedSeries{}, memory: answerSize{held: s.service.memory.Empty()},
-		mingled: map[points.Series]bool{}, doubted: noTime, fields: points.Lists{}, spare: points.Lists{},
+		mingled: map[points.Series]bool{}, doubted: noTime, fields: points.Lists{}, spare: points.Lists{}, last: new(scannedSeries),
 	}
 	defer f.memory.held.Release()
 	if err := f.addRuns(ctx, l); err != nil || len(f.mingled) == 0 {
@@ -123,6 +134,9 @@ func (s *Snapshot) sift(ctx context.Context, l listed, selector *Selector, into 
 	}
 	f.known = true
 	into.restart()
+	for _, s := range f.series {
+		s.line = nil
+	}
 	if err := f.addRuns(ctx, l); err != nil {
 		return err
 	}
@@ -143,6 +157,7 @@ func (l listed) only(wanted func(points.Series) bool) listed {
 // addRuns gives no more points once it finds a series mingled, unless those are known.
 func (f *filteredScan) addRuns(ctx context.Context, l listed) error {
 	return l.inTurn(ctx, func(g *reading.Group) error {
+		f.tested.test(ctx, f.selector, g)
 		for _, run := range g.Runs {
 			if err := f.addRun(ctx, g, run); err != nil {
 				return err
@@ -152,17 +167,31 @@ func (f *filteredScan) addRuns(ctx context.Context, l listed) error {
 	})
 }
 
-func (f *filteredScan) addRun(ctx context.Context, g *reading.Group, run reading.Run) error {
+// seriesOf returns that of a run.
+func (f *filteredScan) seriesOf(g *reading.Group, run reading.Run) (*scannedSeries, error) {
 	f.spelled = g.AppendSeries(f.spelled[:0], run.From)
-	s, times := f.series[points.Series(f.spelled)], g.Times[run.From:run.To]
+	s := f.last.next
+	if s == nil || string(s.series) != string(f.spelled) {
+		s = f.series[points.Series(f.spelled)]
+	}
 	if s == nil {
 		s = &scannedSeries{series: points.Series(f.spelled)}
 		f.series[s.series] = s
-		const entryBytes = 128 + 16*mostSightings
+		const entryBytes = 144 + 16*mostSightings
 		if f.memory.grow(entryBytes+len(s.series), 0, "") != nil {
-			return errNoRoom
+			return nil, errNoRoom
 		}
 	}
+	f.last.next, f.last = s, s
+	return s, nil
+}
+
+func (f *filteredScan) addRun(ctx context.Context, g *reading.Group, run reading.Run) error {
+	s, err := f.seriesOf(g, run)
+	if err != nil {
+		return err
+	}
+	times := g.Times[run.From:run.To]
 	if !f.known {
 		if again := s.seen.add(times); again.Min <= again.Max {
 			f.mingled[s.series], f.doubted = true, planner.With(f.doubted, again)
@@ -182,6 +211,9 @@ func (f *filteredScan) addRun(ctx context.Context, g *reading.Group, run reading
 }
 
 func (f *filteredScan) addAsItStands(ctx context.Context, g *reading.Group, run reading.Run, s *scannedSeries) error {
+	if f.tested.done {
+		return f.tested.give(g, run, s, f.into)
+	}
 	f.copyRun(g, run)
 	return f.addPassing(ctx, SeriesPoints{s.series, f.fields})
 }
@@ -236,6 +268,19 @@ func (a *aggregate) addSettled(one SeriesPoints) error {
 		}
 	}
 	return nil
+}
+
+func (a *aggregate) addNumbers(s *scannedSeries, field string, list *points.List) error {
+	if s.line == nil || s.line.field != field {
+		a.spelling = a.appendTags(a.spelling[:0], s.series)
+		s.line = a.spelledLine(field)
+	}
+	return a.addCells(s.line, list.Kind, list.Times, list.Bits)
+}
+
+func (g *gatherer) addNumbers(s *scannedSeries, field string, list *points.List) error {
+	g.spelling = append(g.spelling[:0], s.series...)
+	return g.addList(field, list, func(c *copies, position int) { c.noteVersion(position, 0) })
 }
 
 // addList takes points of the group in the spelling.

@@ -93,7 +93,7 @@ func having(field string, kind points.Kind) *Filter {
 			pass[slices.Index(rows, p.Time)] = p.Kind == kind
 		}
 	}
-	return &Filter{Fields: []string{field}, Test: test, Key: fmt.Sprint(field, kind)}
+	return &Filter{Fields: []string{field}, Test: test, ByValues: kind == points.Float, Key: fmt.Sprint(field, kind)}
 }
 
 // editPanel changes one thing, so that a cache whose key lacked it would answer for the old panel.
