@@ -163,4 +163,11 @@ type Selection struct {
 	// Sharing is for a listing that is only read, by a caller that indexes deletes. A file with many may then get some more,
 	// which match none of its rows. In return its list is a tail of its Shared one, and costs no time.
 	Sharing bool
+	// Screen, if set, is asked about each file before that is copied out of the catalog, which is most of a listing's cost.
+	Screen Screen
+}
+
+// Screen picks the files of a listing by the little that is known of them at no cost.
+type Screen interface {
+	Passes(ID, Striping) bool
 }

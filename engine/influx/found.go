@@ -90,7 +90,9 @@ func (in *input) kindsOfRows() (kinds names.Kinds, _ error) {
 			if err := row.Inexact(in.function == "mean" && (all.Has(points.Text) || row.ShowsTexts())); err != nil && needsOf[in.function]&query.Sums != 0 {
 				return 0, err
 			}
-			kinds |= in.kindOf(row)
+			if in.function != "mean" {
+				kinds |= in.kindOf(row)
+			}
 		}
 	}
 	return kinds, nil

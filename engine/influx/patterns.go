@@ -8,6 +8,9 @@ import (
 
 	eval "github.com/influxdata/influxdb/query"
 	"github.com/influxdata/influxql"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
 )
 
 // One match of a long pattern with a long text can take minutes, and the library cannot stop it. So it is given no pattern.
@@ -47,6 +50,27 @@ func withMatchesAsCalls(condition influxql.Expr) influxql.Expr {
 		}
 		return expr
 	})
+}
+
+// patternTests returns the patterns that a condition on tags requires of single tags.
+func patternTests(expr influxql.Expr) []reading.TagTest {
+	e, ok := withoutParentheses(expr).(*influxql.BinaryExpr)
+	if !ok {
+		return nil
+	}
+	if e.Op == influxql.AND {
+		return append(patternTests(e.LHS), patternTests(e.RHS)...)
+	}
+	ref, _ := e.LHS.(*influxql.VarRef)
+	pattern, _ := e.RHS.(*influxql.RegexLiteral)
+	if !influxql.IsRegexOp(e.Op) || ref == nil || pattern == nil || ref.Val == tableTag || !points.MayNameTag(ref.Val) {
+		return nil
+	}
+	part, _ := pattern.Val.LiteralPrefix() // Each match begins with it.
+	return []reading.TagTest{{Name: ref.Val, Accepts: func(ctx context.Context, value string) bool {
+		matches := strings.Contains(value, part) && matcher{ctx}.matches(pattern.Val, value)
+		return matches == (e.Op == influxql.EQREGEX)
+	}}}
 }
 
 // stoppingReader ends its text early once a context has ended.

@@ -222,6 +222,7 @@ func (s *selection) selectorOf(ctx context.Context, r *read) (query.Selector, er
 	c := newCondition(r.table, r.filter.expr)
 	if c.onTags != nil {
 		selector.Tags, selector.Match, selector.MatchKey = pinnedTags(c.onTags), c.admits, c.onTags.String()
+		selector.TagTests = patternTests(c.onTags)
 		for name, values := range selector.Tags {
 			selector.Tags[name] = slices.Compact(slices.Sorted(slices.Values(values)))
 		}

@@ -168,7 +168,14 @@ func (v *View) rows(q catalog.Query) iter.Seq2[*catalog.Row, *model.File] {
 	return func(yield func(*catalog.Row, *model.File) bool) {
 		table, annotate := v.jobs.Table(q.Table), v.annotator(q.Selection)
 		var file model.File
+		var stripeTag string
 		list(q)(func(row *catalog.Row) bool {
+			if q.Screen != nil {
+				striping := row.Striping(stripeTag)
+				if stripeTag = cmp.Or(striping.Tag, stripeTag); !q.Screen.Passes(row.ID(), striping) {
+					return true
+				}
+			}
 			if row.CopyTo(&file); !table.MayHide(&file) && (!v.veils || !table.Veils(file.Span)) {
 				return yield(row, nil)
 			}

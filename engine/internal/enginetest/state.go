@@ -42,7 +42,8 @@ func (s *state) Read() model.Read { return model.Read{Position: model.Position{I
 func (s *state) Files(_ context.Context, selection model.Selection) (iter.Seq[model.File], error) {
 	return func(yield func(model.File) bool) {
 		for _, file := range s.files {
-			if file.Table == selection.Table && file.Span.Overlaps(selection.Span) && !yield(file) {
+			passes := selection.Screen == nil || selection.Screen.Passes(file.ID, file.Striping)
+			if passes && file.Table == selection.Table && file.Span.Overlaps(selection.Span) && !yield(file) {
 				return
 			}
 		}

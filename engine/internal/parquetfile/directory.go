@@ -12,6 +12,8 @@ import (
 // directory lists the runs of rows that share their tags, in one row group. The first read of a few series makes it,
 // and it stays with the footer. So later ones decode no tag, and skip the groups that lack their series.
 type directory struct {
+	// sieve spares most searches of byValue.
+	sieve Sieve
 	// starts has each run's first row, and then the number of rows.
 	starts []uint32
 	// tags are as in points.Vectors, but with an element of Of for each run.
@@ -42,6 +44,7 @@ func directoryOf(v *points.Vectors, rows int) *directory {
 		d.add(tag)
 	}
 	slices.Sort(d.byValue)
+	d.sieve = sieveOf(d)
 	d.starts = append(d.starts, uint32(rows))
 	return d
 }
@@ -64,7 +67,7 @@ func (d *directory) add(tag points.Tag) {
 }
 
 func (d *directory) size() int64 {
-	bytes := bytesOf(d.starts) + bytesOf(d.byValue) + bytesOf(d.tags)
+	bytes := d.sieve.Size() + bytesOf(d.starts) + bytesOf(d.byValue) + bytesOf(d.tags)
 	for _, tag := range d.tags {
 		bytes += bytesOf(tag.Values) + bytesOf(tag.Of)
 	}
@@ -109,7 +112,7 @@ func (d *directory) having(hash uint64) []uint64 {
 
 // mayHave reports whether each of the tags has one of its values in some run.
 func (d *directory) mayHave(sought Sought) bool {
-	return sought.isMetBy(func(hash uint64) bool { return len(d.having(hash)) > 0 })
+	return d.sieve.MayHold(sought) && sought.isMetBy(func(hash uint64) bool { return len(d.having(hash)) > 0 })
 }
 
 // runsOf returns, in order, the runs that the strictest of the tags allows.

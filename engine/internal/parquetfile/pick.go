@@ -22,6 +22,9 @@ func (r *Reader) MayHold(group int, sought Sought) bool {
 	return d == nil || d.mayHave(sought)
 }
 
+// HasDirectory reports whether MayHold knows a group's series, and so tells more than its bounds do.
+func (r *Reader) HasDirectory(group int) bool { return r.groups[group].keptDirectory() != nil }
+
 func (g *rowGroup) keptDirectory() *directory {
 	if g.directory == nil {
 		return nil

@@ -2,8 +2,8 @@ package parquetfile
 
 import "slices"
 
-// Sieve is a Bloom filter of the tags in all of a file's directories. A value's bits lie in one word, so that a read of
-// a few series can pass over a file for one miss of the processor's cache. It lets about one file in 200 through in vain.
+// Sieve is a Bloom filter of the tags in some directories. A value's bits lie in one word, so that a read of a few series
+// can pass over a file or a row group for one miss of the processor's cache. It lets about one in 200 through in vain.
 type Sieve []uint64
 
 const valuesPerWord = 4
@@ -13,13 +13,21 @@ func (r *Reader) Sieve() Sieve {
 	if slices.ContainsFunc(r.groups, func(g rowGroup) bool { return g.keptDirectory() == nil }) {
 		return nil
 	}
-	values := 0
+	directories := make([]*directory, len(r.groups))
 	for i := range r.groups {
-		values += len(r.groups[i].keptDirectory().byValue)
+		directories[i] = r.groups[i].keptDirectory()
+	}
+	return sieveOf(directories...)
+}
+
+func sieveOf(directories ...*directory) Sieve {
+	values := 0
+	for _, d := range directories {
+		values += len(d.byValue)
 	}
 	s := make(Sieve, 1+values/valuesPerWord)
-	for i := range r.groups {
-		for _, element := range r.groups[i].keptDirectory().byValue {
+	for _, d := range directories {
+		for _, element := range d.byValue {
 			word, bits := s.place(element)
 			*word |= bits
 		}

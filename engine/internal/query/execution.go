@@ -88,6 +88,15 @@ func (e *execution) runNewestFirst(ctx context.Context, legs []Leg, lines int) e
 
 // each reads slices side by side, and gives their results in order, so that a sum rounds alike whichever of them were cached.
 func (e *execution) each(ctx context.Context, parts []slice, take func(context.Context, *partial) error) error {
+	for ; len(parts) > 0; parts = parts[1:] { // Most of a refreshed panel's are at hand, and not worth a goroutine.
+		result := e.keptResultOf(parts[0])
+		if result == nil {
+			break
+		}
+		if err := take(ctx, result); err != nil {
+			return err
+		}
+	}
 	reads, ctx := tasks.WithContext(ctx)
 	reads.SetLimit(int(min(1+e.service.memory.Size()/memoryPerSlice, mostSlicesAtOnce)))
 	previous := make(chan struct{})
@@ -104,6 +113,15 @@ func (e *execution) each(ctx context.Context, parts []slice, take func(context.C
 		})
 	}
 	return reads.Wait()
+}
+
+// keptResultOf returns nil unless the cache has just what give would find there.
+func (e *execution) keptResultOf(part slice) *partial {
+	if part.key == "" || part.kind != timeSlice && part.kind != batchSlice {
+		return nil
+	}
+	result, _ := e.cache.Kept(part.key).(*partial)
+	return result
 }
 
 // give reads a slice at once, and gives its results once the turn has come.

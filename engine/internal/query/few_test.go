@@ -125,6 +125,9 @@ func TestAnAlertListsOnlyTheFlushesThatMayHaveItsSeries(t *testing.T) {
 	for i := range flushes { // The bounds of the tag rule out none.
 		n.MustLoad(t, fmt.Sprintf("m,device=a f=1 %d\nm,device=d%[1]d f=1 %[1]d\nm,device=z f=1 %[1]d", i))
 	}
+	for i := 0; i < flushes; i += 2 { // A writer notes the stripes of a flush that lacks some.
+		n.Files[i].Striping = model.Striping{Tag: "device", Stripes: model.StripeOf("a") | model.StripeOf("z") | model.StripeOf("d7") | model.StripeOf(fmt.Sprint("d", i))}
+	}
 	selector := Selector{Table: "m", Span: model.Span{Max: minute}, Fields: []string{"f"}, Tags: map[string][]string{"device": {"d7"}}}
 	for range 3 {
 		if groups := aggregated(t, n.Queries, selector, Aggregation{Needs: Sums}); groups[0].Fields.Of("f")[0].Count != 1 {

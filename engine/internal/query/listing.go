@@ -21,18 +21,18 @@ const (
 )
 
 // list returns the files of a table that bear on a selection. It waits for the memory of a long list, and holds that
-// until release is called. If lacks is set, it leaves out the files for which that is true.
-func (s *Snapshot) list(ctx context.Context, table string, selection *reading.Selection, lacks func(*model.File) bool) (_ []*model.File, release func(), _ error) {
-	listing, err := s.state.Files(ctx, model.Selection{Table: table, Shard: selection.Shard, Span: selection.Span, Sharing: true})
+// until release is called. The screen may be nil.
+func (s *Snapshot) list(ctx context.Context, table string, selection *reading.Selection, screen model.Screen) (_ []*model.File, release func(), _ error) {
+	listing, err := s.state.Files(ctx, model.Selection{Table: table, Shard: selection.Shard, Span: selection.Span, Sharing: true, Screen: screen})
 	if err != nil {
 		return nil, nil, err
 	}
 	waiting, cancel := cores.Patience(ctx, queryPatience)
 	defer cancel()
 	collect := func(ctx context.Context, memory int64) (readable, error) {
-		return cores.Do(ctx, s.service.cores, func() (readable, error) { return collectReadable(listing, selection, lacks, memory) })
+		return cores.Do(ctx, s.service.cores, func() (readable, error) { return collectReadable(listing, selection, memory) })
 	}
-	found, err := collect(waiting, fewFiles*listedFileBytes)
+	found, err := collect(waiting, s.service.shortListBytes())
 	if err != nil {
 		return nil, nil, err
 	} else if len(found.files) == found.count {
@@ -52,6 +52,12 @@ func (s *Snapshot) list(ctx context.Context, table string, selection *reading.Se
 	return found.files, held.Release, err
 }
 
+// shortListBytes is the memory of a list that need not wait. A node that has the room takes a busy table's last minutes for one.
+func (s *Service) shortListBytes() int64 {
+	const mostFiles = 4 * fewFiles
+	return min(max(s.memory.Size()/maxQueries/2, fewFiles*listedFileBytes), mostFiles*listedFileBytes)
+}
+
 // readable is the files of a listing that bear on a selection.
 type readable struct {
 	// files holds the first of so many, which take so much memory.
@@ -60,21 +66,23 @@ type readable struct {
 	memory int64
 }
 
-func collectReadable(listing iter.Seq[model.File], selection *reading.Selection, lacks func(*model.File) bool, memory int64) (readable, error) {
+func collectReadable(listing iter.Seq[model.File], selection *reading.Selection, memory int64) (readable, error) {
 	var found readable
 	var lists model.DeleteLists
+	var copies slab[model.File]
 	var file model.File // It escapes, so all share one.
 	for file = range listing {
 		switch bears, err := bearsOn(&file, selection, found.count); {
 		case err != nil:
 			return found, err
-		case !bears, lacks != nil && lacks(&file):
+		case !bears:
 		case found.memory > maxListedBytes:
 			return found, model.Refuse(model.Invalid, "the query's files have too many pending deletes: narrow its time range, or ask again when they have finished")
 		default:
 			found.memory += listedBytes(&file, &lists)
 			if found.count++; found.memory <= memory {
-				found.files = append(found.files, new(file))
+				found.files = append(found.files, copies.next())
+				*found.files[len(found.files)-1] = file
 			}
 		}
 	}

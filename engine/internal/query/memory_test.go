@@ -151,7 +151,7 @@ func TestAQueryIsChargedForEachDifferentListOfDeletes(t *testing.T) {
 					return
 				}
 			}
-		}, &reading.Selection{Span: model.AllTime()}, nil, fewFiles*listedFileBytes)
+		}, &reading.Selection{Span: model.AllTime()}, fewFiles*listedFileBytes)
 	}
 	if same, err := collect(500, 1); err != nil || len(same.files) != 500 {
 		t.Errorf("%d files with one list were kept: %v", len(same.files), err)

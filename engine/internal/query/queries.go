@@ -168,7 +168,7 @@ func (s *Service) attempt(ctx context.Context, q question, answer func(*Snapshot
 
 // readTable gives an answerer all of a table's files that bear on a selection.
 func (s *Snapshot) readTable(ctx context.Context, table string, selection reading.Selection, answer answerer) error {
-	files, release, err := s.list(ctx, table, &selection, s.cache.Lacking(selection.Tags))
+	files, release, err := s.list(ctx, table, &selection, s.cache.Screen(selection.Tags))
 	if err != nil {
 		return err
 	}

@@ -47,11 +47,11 @@ const (
 // slicesOf lists a leg, and leaves out the spans that have no file.
 func (e *execution) slicesOf(ctx context.Context, leg Leg) ([]slice, error) {
 	selection, whole := e.selection(leg), e.readsWhole(leg)
-	var lacks func(*model.File) bool
+	screen := reading.ScreenOf(e.Tags)
 	if whole { // Slices must follow from the catalog alone, or a sum would round otherwise on a warm reader.
-		lacks = e.cache.Lacking(e.Tags)
+		screen = e.cache.Screen(e.Tags)
 	}
-	files, release, err := e.list(ctx, leg.Table, &selection, lacks)
+	files, release, err := e.list(ctx, leg.Table, &selection, screen)
 	if err != nil {
 		return nil, err
 	}

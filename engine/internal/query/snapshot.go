@@ -43,9 +43,10 @@ type Selector struct {
 	Table  string
 	Span   model.Span
 	Fields []string
-	// Tags and Match are as in a reading.Selection.
-	Tags  map[string][]string
-	Match func(context.Context, points.Series) bool
+	// Tags, TagTests and Match are as in a reading.Selection.
+	Tags     map[string][]string
+	TagTests []reading.TagTest
+	Match    func(context.Context, points.Series) bool
 	// MatchKey stands for Match in the cache, so two functions with one key must agree. Without it no result is cached.
 	MatchKey string
 	// Filter, if set, must accept a point's row too. Fields must then be in order.
@@ -55,7 +56,10 @@ type Selector struct {
 }
 
 func (s *Selector) within(span model.Span) reading.Selection {
-	return reading.Selection{Span: span, Tags: s.Tags, Match: s.Match, Rehearses: s.rehearses, Projection: parquetfile.Projection{Fields: s.fieldsToRead()}}
+	return reading.Selection{
+		Span: span, Tags: s.Tags, TagTests: s.TagTests, Match: s.Match, Rehearses: s.rehearses,
+		Projection: parquetfile.Projection{Fields: s.fieldsToRead()},
+	}
 }
 
 // Snapshot admits a request, and holds a state that is as fresh as demanded. It is confined to the scope of the context.

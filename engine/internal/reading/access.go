@@ -58,7 +58,7 @@ func (a *Access) fetchOf(file *model.File) parquetfile.Fetch { return a.sharedFe
 func (a *Access) sharedFetch(file *model.File, allowance *atomic.Int64) parquetfile.Fetch {
 	return func(ctx context.Context, offset, length int64) ([]byte, error) {
 		size := func(data []byte) int64 { return int64(cap(data)) }
-		return load(ctx, a.cache, allowance, entryKey{file.Key, part{file.ID, offset, length}}, size, func() ([]byte, error) {
+		return load(ctx, a.cache, allowance, entryKey{file: file.ID, offset: offset, length: length}, size, func() ([]byte, error) {
 			return a.GetRange(ctx, file.Key, offset, length)
 		})
 	}
@@ -71,7 +71,7 @@ type shelf struct {
 }
 
 func (s *shelf) keyOf(offset int64) entryKey {
-	return entryKey{s.file.Key, part{file: s.file.ID, offset: offset}}
+	return entryKey{file: s.file.ID, offset: offset}
 }
 
 func (s *shelf) Strip(offset int64) *parquetfile.Strip {
@@ -80,7 +80,7 @@ func (s *shelf) Strip(offset int64) *parquetfile.Strip {
 }
 
 func (s *shelf) Keep(offset int64, strip *parquetfile.Strip, bytes int64) {
-	if entry := (&cached{s.keyOf(offset), strip, bytes}); s.ranges.Add(-entry.size()) >= 0 {
+	if entry := (&cached{entryKey: s.keyOf(offset), value: strip, bytes: bytes}); s.ranges.Add(-entry.size()) >= 0 {
 		s.cache.put(entry)
 	}
 }
@@ -92,12 +92,12 @@ func (s *shelf) Grow(offset, bytes int64) bool {
 // forgetUnread drops what is kept of a file that could not be read, since that may have been damaged on its way.
 func (a *Access) forgetUnread(err error) {
 	if unread, ok := errors.AsType[*FileError](err); ok {
-		a.cache.Forget(unread.Key)
+		a.cache.Forget(unread.ID)
 	}
 }
 
 func footerKey(file *model.File) entryKey {
-	return entryKey{file.Key, part{file: file.ID, offset: footerOffset}}
+	return entryKey{file: file.ID, offset: footerOffset}
 }
 
 // keptFooter returns nil unless the file is open already. The reader is given no means to fetch.
@@ -159,7 +159,7 @@ func load[T any](ctx context.Context, c *Cache, allowance *atomic.Int64, key ent
 		return value, err
 	}
 	kept = value
-	if entry := (&cached{key, kept, size(value)}); allowance.Add(-entry.size()) >= 0 {
+	if entry := (&cached{entryKey: key, value: kept, bytes: size(value)}); allowance.Add(-entry.size()) >= 0 {
 		c.put(entry)
 	}
 	return value, nil

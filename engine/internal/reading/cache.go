@@ -14,11 +14,13 @@ type Cache struct {
 	objects model.Objects
 	sieves  sieves
 
-	mu       sync.Mutex
-	account  model.Cache
-	bytes    int64
-	byKey    map[entryKey]*list.Element
-	recent   list.List // of *cached, the latest first
+	mu      sync.Mutex
+	account model.Cache
+	bytes   int64
+	byKey   map[entryKey]*cached
+	recent  list.List // of *cached, the latest first
+	// moves counts how often an entry has gone to the front of that.
+	moves    int
 	underWay map[entryKey]*making
 }
 
@@ -28,16 +30,12 @@ type making struct {
 	value any
 }
 
-// entryKey names an entry by the key of its object, or of its result.
+// entryKey names a range of a file, or with no length a strip, or else a result. A file goes by its id, since the key of an adopted
+// object may be used again for other bytes.
 type entryKey struct {
-	key string
-	part
-}
-
-// part is a range of a file, or with no length a strip. It has the file's id, since the key of an adopted object may be used again for other bytes.
-type part struct {
 	file           model.ID
 	offset, length int64
+	result         string
 }
 
 // The entries that are no range of an object have impossible offsets.
@@ -47,17 +45,20 @@ type cached struct {
 	entryKey
 	value any
 	bytes int64
+	// element is its place in the order of use, which it got at that count of moves.
+	element *list.Element
+	moved   int
 }
 
 func (c *cached) size() int64 {
 	const overhead = 512
-	return c.bytes + int64(len(c.key)+overhead)
+	return c.bytes + int64(len(c.result)+overhead)
 }
 
 // NewCache keeps as much as no work needs.
 func NewCache(objects model.Objects, resources model.Resources) *Cache {
-	c := &Cache{objects: objects, byKey: map[entryKey]*list.Element{}, underWay: map[entryKey]*making{}}
-	c.sieves.byFile = map[model.ID]parquetfile.Sieve{}
+	c := &Cache{objects: objects, byKey: map[entryKey]*cached{}, underWay: map[entryKey]*making{}}
+	c.sieves.bySecond = map[int64]*sieveRack{}
 	c.account = resources.Cache(model.CacheMemory, func() { c.Size() })
 	return c
 }
@@ -88,14 +89,19 @@ func (c *Cache) get(key entryKey) any {
 	return c.use(key)
 }
 
-// use needs the lock.
+// use needs the lock. It leaves an entry where it is if that is near the front, since a move costs more than the look-up.
 func (c *Cache) use(key entryKey) any {
-	element := c.byKey[key]
-	if element == nil {
+	const frontFraction = 4
+	entry := c.byKey[key]
+	if entry == nil {
 		return nil
 	}
-	c.recent.MoveToFront(element)
-	return element.Value.(*cached).value
+	if c.moves-entry.moved >= len(c.byKey)/frontFraction {
+		c.recent.MoveToFront(entry.element)
+		c.moves++
+		entry.moved = c.moves
+	}
+	return entry.value
 }
 
 func (c *Cache) put(entry *cached) {
@@ -104,7 +110,9 @@ func (c *Cache) put(entry *cached) {
 	if c.byKey[entry.entryKey] != nil {
 		return
 	}
-	c.byKey[entry.entryKey] = c.recent.PushFront(entry)
+	c.moves++
+	entry.element, entry.moved = c.recent.PushFront(entry), c.moves
+	c.byKey[entry.entryKey] = entry
 	c.bytes += entry.size()
 	c.trim()
 }
@@ -117,11 +125,11 @@ func (c *Cache) grow(key entryKey, bytes int64) bool {
 }
 
 func (c *Cache) growLocked(key entryKey, bytes int64) bool {
-	element := c.byKey[key]
-	if element == nil {
+	entry := c.byKey[key]
+	if entry == nil {
 		return false
 	}
-	element.Value.(*cached).bytes += bytes
+	entry.bytes += bytes
 	c.bytes += bytes
 	c.trim()
 	return c.byKey[key] != nil
@@ -138,26 +146,26 @@ func (c *Cache) Size() int64 {
 func (c *Cache) trim() (allowed int64) {
 	for allowed = c.account.Hold(c.bytes); c.bytes > allowed; allowed = c.account.Hold(c.bytes) {
 		for c.bytes > allowed {
-			c.remove(c.recent.Back())
+			c.remove(c.recent.Back().Value.(*cached))
 		}
 	}
 	return allowed
 }
 
-// Forget drops all that is kept of an object.
-func (c *Cache) Forget(key string) {
+// Forget drops all that is kept of a file.
+func (c *Cache) Forget(file model.ID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for entry, element := range c.byKey {
-		if entry.key == key {
-			c.remove(element)
+	for key, entry := range c.byKey {
+		if key.file == file && key.offset != resultOffset {
+			c.remove(entry)
 		}
 	}
 	c.trim()
 }
 
-func (c *Cache) remove(element *list.Element) {
-	entry := c.recent.Remove(element).(*cached)
+func (c *Cache) remove(entry *cached) {
+	c.recent.Remove(entry.element)
 	c.bytes -= entry.size()
 	delete(c.byKey, entry.entryKey)
 	if entry.offset == footerOffset {

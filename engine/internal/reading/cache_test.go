@@ -25,7 +25,7 @@ func TestTheCacheKeepsTheLatestThatFit(t *testing.T) {
 	unlimited := cache.Access()
 	unlimited.ranges.Store(1 << 30)
 	for _, key := range "abacaba" {
-		if _, err := unlimited.fetchOf(&model.File{Key: string(key)})(t.Context(), 0, 10_000); err != nil {
+		if _, err := unlimited.fetchOf(&model.File{ID: model.ID{byte(key)}, Key: string(key)})(t.Context(), 0, 10_000); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -54,7 +54,7 @@ func TestALongReadPushesLittleOutOfTheCache(t *testing.T) {
 	read := func(key string, ranges int64) {
 		query := cache.Access()
 		for offset := range ranges {
-			if _, err := query.fetchOf(&model.File{Key: key})(t.Context(), offset, 10_000); err != nil {
+			if _, err := query.fetchOf(&model.File{ID: model.ID{key[0]}, Key: key})(t.Context(), offset, 10_000); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -159,7 +159,7 @@ func (g *Group) visitCells(file *model.File, visit func(*Group) error) error {
 
 func (g *Group) findRuns(selection *Selection) {
 	g.Runs = g.Runs[:0]
-	tests, possible := testsFor(selection, &g.Vectors)
+	tests, possible := testsFor(g.ctx, selection, &g.Vectors)
 	if !possible {
 		return
 	}
@@ -269,7 +269,7 @@ func (t *test) passes(row uint32) bool {
 	return t.accepted[entry]
 }
 
-func testsFor(s *Selection, v *points.Vectors) (tests []test, possible bool) {
+func testsFor(ctx context.Context, s *Selection, v *points.Vectors) (tests []test, possible bool) {
 	add := func(name string, passes func(value string) bool) bool {
 		tag, present := v.Tag(name)
 		if !present {
@@ -280,6 +280,11 @@ func testsFor(s *Selection, v *points.Vectors) (tests []test, possible bool) {
 	}
 	for name, wanted := range s.Tags {
 		if !add(name, func(value string) bool { return slices.Contains(wanted, value) }) {
+			return nil, false
+		}
+	}
+	for _, t := range s.TagTests {
+		if !add(t.Name, func(value string) bool { return t.Accepts(ctx, value) }) {
 			return nil, false
 		}
 	}

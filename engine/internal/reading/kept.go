@@ -37,12 +37,13 @@ func (p *pipeline) visitKept(ctx context.Context, visit func(*Group) error) (int
 			return position, nil
 		}
 		access.noteTags(file, kept)
-		if p.passesOver(kept) {
+		numbers := p.inQuestion(kept)
+		if len(numbers) == 0 && p.Opened == nil {
 			continue
 		}
 		hider = hider.For(file)
 		f := &openFile{position: position, reader: access.through(kept, file)}
-		groups := slices.Collect(p.groupsOf(f, p.inQuestion(f), hider))
+		groups := slices.Collect(p.groupsOf(f, numbers, hider))
 		if slices.ContainsFunc(groups, func(g *Group) bool { return !atHand(g.stored) }) {
 			return position, nil
 		}

@@ -64,11 +64,19 @@ type Selection struct {
 	// Tags holds, for some tags, the values of which a series must have one. The empty value stands for a series without the tag.
 	Tags map[string][]string
 	// Match, if set, must accept the series too. It is called from several goroutines at once, and may give any answer once its context has ended.
-	Match    func(context.Context, points.Series) bool
+	Match func(context.Context, points.Series) bool
+	// TagTests follow from Match. They are asked once for each value in a row group, and spare it the series that they fail.
+	TagTests []TagTest
 	Striping model.Striping
 	// Rehearses readies the cache for reads of any few series, and visits nothing.
 	Rehearses bool
 	parquetfile.Projection
+}
+
+// TagTest judges a series by the value of one tag, which is empty if it lacks that. Accepts is called as a Selection's Match is.
+type TagTest struct {
+	Name    string
+	Accepts func(ctx context.Context, value string) bool
 }
 
 // Exactly returns the Tags of a selection that allows one value for each.
@@ -115,6 +123,7 @@ func fetchOf(objects model.Objects, file *model.File) parquetfile.Fetch {
 
 // FileError says which file could not be read.
 type FileError struct {
+	ID  model.ID
 	Key string
 	Err error
 }
@@ -130,7 +139,7 @@ func Blame(file *model.File, err error) error {
 	if err == nil {
 		return nil
 	}
-	return &FileError{file.Key, err}
+	return &FileError{file.ID, file.Key, err}
 }
 
 // Each visits the row groups that have a visible row. Visits run side by side, each on a core, up to
@@ -266,7 +275,10 @@ func (p *pipeline) passesOver(file *parquetfile.Reader) bool {
 }
 
 func (p *pipeline) mayCarry(file *parquetfile.Reader, group int) bool {
-	return len(p.Tags) == 0 || file.MayCarry(group, p.Tags) && file.MayHold(group, p.sought)
+	if len(p.sought) > 0 && file.HasDirectory(group) {
+		return file.MayHold(group, p.sought)
+	}
+	return len(p.Tags) == 0 || file.MayCarry(group, p.Tags)
 }
 
 func (p *pipeline) fetch(ctx context.Context) error {
@@ -306,7 +318,7 @@ func (p *pipeline) prepare(ctx context.Context, f *openFile) ([]int, error) {
 	if err := p.makeDirectories(ctx, f); err != nil {
 		return nil, err
 	}
-	numbers := slices.DeleteFunc(p.inQuestion(f), func(number int) bool { return p.Wants != nil && !p.Wants(f.position, number) })
+	numbers := slices.DeleteFunc(p.inQuestion(f.reader), func(number int) bool { return p.Wants != nil && !p.Wants(f.position, number) })
 	numbers, err := f.reader.RuleOut(ctx, numbers, p.Tags, p.cores, p.rowGroups)
 	if err != nil || len(numbers) == 0 || p.NoCells {
 		return numbers, err
@@ -321,7 +333,7 @@ func (p *pipeline) makeDirectories(ctx context.Context, f *openFile) error {
 	}
 	core := cores.Turn{Cores: p.cores}
 	defer core.End()
-	for _, number := range p.inQuestion(f) {
+	for _, number := range p.inQuestion(f.reader) {
 		if !f.reader.LacksDirectory(number) {
 			continue
 		}
@@ -335,28 +347,28 @@ func (p *pipeline) makeDirectories(ctx context.Context, f *openFile) error {
 	return nil
 }
 
-func (p *pipeline) inQuestion(f *openFile) (numbers []int) {
-	if !f.reader.MayHave(p.Projection) {
-		return nil
-	}
-	for number, span := range f.reader.Spans() {
-		if span.Overlaps(p.Span) && p.mayCarry(f.reader, number) {
+func (p *pipeline) inQuestion(file *parquetfile.Reader) (numbers []int) {
+	for number := range file.Groups() {
+		if file.Span(number).Overlaps(p.Span) && p.mayCarry(file, number) {
 			numbers = append(numbers, number)
 		}
+	}
+	if len(numbers) == 0 || !file.MayHave(p.Projection) {
+		return nil
 	}
 	return numbers
 }
 
 // groupsOf makes each as it is asked for. A list would keep all that they fetch and decode until the file's end.
 func (p *pipeline) groupsOf(f *openFile, numbers []int, hider *Hider) iter.Seq[*Group] {
-	spans, horizons, horizon := f.reader.Spans(), make([]int64, len(numbers)), p.horizons[f.position]
+	horizons, horizon := make([]int64, len(numbers)), p.horizons[f.position]
 	for i, number := range slices.Backward(numbers) {
-		horizons[i], horizon = horizon, min(horizon, spans[number].Min)
+		horizons[i], horizon = horizon, min(horizon, f.reader.Span(number).Min)
 	}
 	return func(yield func(*Group) bool) {
 		for i, number := range numbers {
 			g := &Group{
-				File: f.position, Number: number, Span: spans[number], Only: len(spans) == 1, Horizon: horizons[i],
+				File: f.position, Number: number, Span: f.reader.Span(number), Only: f.reader.Groups() == 1, Horizon: horizons[i],
 				stored: f.reader.Group(number, p.Projection), hider: hider,
 			}
 			g.stored.Pick(p.sought)

@@ -28,5 +28,5 @@ func (a *Access) narrow(asked map[string][]string) (_ map[string][]string, possi
 }
 
 func (a *Access) resultKey(key string) entryKey {
-	return entryKey{a.scopeKey + key, part{offset: resultOffset}}
+	return entryKey{result: a.scopeKey + key, offset: resultOffset}
 }

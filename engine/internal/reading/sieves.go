@@ -1,51 +1,103 @@
 package reading
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// sieves holds those of the flushes whose footers are in the cache. The last minute of a table has hundreds of flushes,
+// sieves holds those of the raw files whose footers are in the cache. The last minute of a table has over a thousand flushes,
 // most of which lack any one series. Every alert asks about each, so they lie apart from the cache's lock and its order of use.
 type sieves struct {
-	mu     sync.RWMutex
-	byFile map[model.ID]parquetfile.Sieve
+	mu sync.RWMutex
+	// bySecond goes by the time in a file's id. A listing meets those of one second together, and then finds them in the
+	// processor's cache. To fetch each from memory took a tenth of an alert's time.
+	bySecond map[int64]*sieveRack
 }
 
-func (s *sieves) of(file model.ID) parquetfile.Sieve {
+// sieveRack has the words of some sieves one behind another. Its files are in order of id.
+type sieveRack struct {
+	files []rackedSieve
+	words []uint64
+}
+
+type rackedSieve struct {
+	file     model.ID
+	from, to int
+}
+
+// find needs the lock. The rack may be nil.
+func (s *sieves) find(file model.ID) (rack *sieveRack, position int, found bool) {
+	if rack = s.bySecond[file.Timestamp().Unix()]; rack != nil {
+		position, found = slices.BinarySearchFunc(rack.files, file, func(r rackedSieve, id model.ID) int { return r.file.Compare(id) })
+	}
+	return rack, position, found
+}
+
+func (s *sieves) has(file model.ID) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.byFile[file]
+	_, _, found := s.find(file)
+	return found
 }
 
-func (s *sieves) set(file model.ID, sieve parquetfile.Sieve) {
+// mayHold is true of a file that has no sieve.
+func (s *sieves) mayHold(file model.ID, sought parquetfile.Sought) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	rack, i, found := s.find(file)
+	return !found || parquetfile.Sieve(rack.words[rack.files[i].from:rack.files[i].to]).MayHold(sought)
+}
+
+// add is for a file that has none.
+func (s *sieves) add(file model.ID, sieve parquetfile.Sieve) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.byFile[file] = sieve
+	rack, position, _ := s.find(file)
+	if rack == nil {
+		rack = new(sieveRack)
+		s.bySecond[file.Timestamp().Unix()] = rack
+	}
+	rack.files = slices.Insert(rack.files, position, rackedSieve{file, len(rack.words), len(rack.words) + len(sieve)})
+	rack.words = append(rack.words, sieve...)
 }
 
 func (s *sieves) drop(file model.ID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delete(s.byFile, file)
+	rack, position, found := s.find(file)
+	if !found {
+		return
+	}
+	gone := rack.files[position]
+	rack.files = slices.Concat(rack.files[:position], rack.files[position+1:]) // They are copied, so that the memory is free.
+	rack.words = slices.Concat(rack.words[:gone.from], rack.words[gone.to:])
+	for i := range rack.files {
+		if later := &rack.files[i]; later.from > gone.from {
+			later.from, later.to = later.from-(gone.to-gone.from), later.to-(gone.to-gone.from)
+		}
+	}
+	if len(rack.files) == 0 {
+		delete(s.bySecond, file.Timestamp().Unix())
+	}
 }
 
 // keepSieve counts it with the file's footer, with which it is dropped.
 func (c *Cache) keepSieve(file *model.File, sieve parquetfile.Sieve) {
-	const overhead = 96
+	const overhead, slack = 96, 2
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.sieves.of(file.ID) == nil && c.growLocked(footerKey(file), sieve.Size()+overhead) {
-		c.sieves.set(file.ID, sieve)
+	if !c.sieves.has(file.ID) && c.growLocked(footerKey(file), slack*(sieve.Size()+overhead)) {
+		c.sieves.add(file.ID, sieve)
 	}
 }
 
-// noteTags makes the sieve of an open flush, once reads have left enough to make it from. The catalog rules out
-// striped files, and the others of a rollup have most series.
+// noteTags makes the sieve of an open raw file, once reads have left enough to make it from. Its stripes say little: a flush of
+// one gateway's hundred series has four fifths of them. A rollup's file has most series of its stripes.
 func (a *Access) noteTags(file *model.File, open *parquetfile.Reader) {
-	if !file.Striping.All() || file.Shard == model.RollupShard || a.cache.sieves.of(file.ID) != nil {
+	if file.Shard == model.RollupShard || a.cache.sieves.has(file.ID) {
 		return
 	}
 	if sieve := open.Sieve(); sieve != nil {
@@ -53,8 +105,38 @@ func (a *Access) noteTags(file *model.File, open *parquetfile.Reader) {
 	}
 }
 
-// Lacking returns a test for the files that are known to have no series with some Tags of a selection.
-func (a *Access) Lacking(tags map[string][]string) func(*model.File) bool {
-	sought := parquetfile.Seek(tags)
-	return func(file *model.File) bool { return len(sought) > 0 && !a.cache.sieves.of(file.ID).MayHold(sought) }
+// screen implements model.Screen, for one listing at a time.
+type screen struct {
+	tags map[string][]string
+	// striping holds the stripes that the tags allow, by the last stripe tag that it met.
+	striping model.Striping
+	// sieves is nil if only the catalog is to count.
+	sieves *sieves
+	sought parquetfile.Sought
+}
+
+// ScreenOf stops the files whose stripes have no series with some Tags of a selection. It is nil if there are no tags.
+func ScreenOf(tags map[string][]string) model.Screen {
+	if len(tags) == 0 {
+		return nil
+	}
+	return &screen{tags: tags}
+}
+
+// Screen is ScreenOf, but also stops the flushes that the cache knows to have no such series.
+func (a *Access) Screen(tags map[string][]string) model.Screen {
+	if len(tags) == 0 {
+		return nil
+	}
+	return &screen{tags: tags, sieves: &a.cache.sieves, sought: parquetfile.Seek(tags)}
+}
+
+func (s *screen) Passes(file model.ID, striping model.Striping) bool {
+	if !striping.All() && s.striping.Tag != striping.Tag {
+		s.striping = model.Striping{Tag: striping.Tag}
+		for _, value := range s.tags[striping.Tag] {
+			s.striping.Stripes |= model.StripeOf(value)
+		}
+	}
+	return s.striping.Overlaps(striping) && (s.sieves == nil || s.sieves.mayHold(file, s.sought))
 }

@@ -168,7 +168,20 @@ func endOf(record *packed.Record) int64 {
 	return instant(binary.BigEndian.Uint64(start[:])) + int64(length)
 }
 
-func (r *Row) id() model.ID { return model.ID(r.place[8:]) }
+// ID returns that of its file.
+func (r *Row) ID() model.ID { return model.ID(r.place[8:]) }
+
+// Striping returns that of its file. It allocates nothing if the tag is the likely one.
+func (r *Row) Striping(likelyTag string) model.Striping {
+	if r.stripes == 0 {
+		return model.Striping{}
+	}
+	_, suffix, _ := bytes.Cut(r.label, []byte{idMark})
+	if _, tag, _ := bytes.Cut(suffix, []byte{tagMark}); string(tag) != likelyTag {
+		likelyTag = string(tag)
+	}
+	return model.Striping{Tag: likelyTag, Stripes: r.stripes}
+}
 
 // Cursor returns the row's place in a listing.
 func (r *Row) Cursor() Cursor { return r.place }
@@ -181,13 +194,13 @@ func (r *Row) AppendLikeness(dst []byte) []byte {
 
 // CopyTo sets a file's id, span, numbers and meta. The meta is the catalog's own memory.
 func (r *Row) CopyTo(f *model.File) {
-	f.ID, f.Span, f.Rows, f.Bytes, f.Index, f.Meta = r.id(), r.span, r.rows, r.bytes, r.index, r.meta
+	f.ID, f.Span, f.Rows, f.Bytes, f.Index, f.Meta = r.ID(), r.span, r.rows, r.bytes, r.index, r.meta
 	f.AsOf, f.Cleaned = r.asOf, r.cleaned
 }
 
 // File returns a copy that shares no memory with the catalog.
 func (r *Row) File(table string) model.File {
-	f := model.File{ID: r.id(), Table: table, Span: r.span, Rows: r.rows, Bytes: r.bytes, Index: r.index, AsOf: r.asOf, Cleaned: r.cleaned}
+	f := model.File{ID: r.ID(), Table: table, Span: r.span, Rows: r.rows, Bytes: r.bytes, Index: r.index, AsOf: r.asOf, Cleaned: r.cleaned}
 	var id [ulid.EncodedSize]byte
 	_ = f.ID.MarshalTextTo(id[:]) // fails only for a buffer of another size
 

@@ -147,7 +147,7 @@ func (v View) IDs() iter.Seq[model.ID] {
 	return func(yield func(model.ID) bool) {
 		var r Row
 		for record := range v.Records().Records(packed.Range{}) {
-			if r.read(&record); !yield(r.id()) {
+			if r.read(&record); !yield(r.ID()) {
 				return
 			}
 		}
