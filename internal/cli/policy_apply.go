@@ -34,7 +34,8 @@ type applied struct {
 	policyEdit
 	impact *api.Impact
 	// index is zero until the order is known to be saved.
-	index uint64
+	index    uint64
+	undoable bool
 }
 
 func (c *policyApply) Run(ctx context.Context, s *session) error {
@@ -212,21 +213,33 @@ func offerUndoOfAll(ctx context.Context, s *session, saved []applied) {
 		fmt.Fprintln(s.Err, "If that was a mistake, apply the earlier file. The rows that a shorter retention hides return until its order is final.")
 		return
 	}
+	// Such an order has changed nothing, and its index is an earlier one's.
+	saved = slices.DeleteFunc(saved, func(step applied) bool { return step.index == step.old.GetIndex() })
 	_ = eachStep(saved, func(step *applied) error {
 		listed, _ := call(ctx, s, s.Maintenance.ListOrders, &api.ListOrdersRequest{Index: step.index})
-		stood := step.index == step.old.GetIndex() // The order has changed nothing, and the index is an earlier one's.
-		if stood || !slices.ContainsFunc(listed.GetOrders(), func(o *api.Order) bool { return o.Index == step.index && o.UndoUntil != nil }) {
-			step.index = 0
-		}
+		step.undoable = slices.ContainsFunc(listed.GetOrders(), func(o *api.Order) bool { return o.Index == step.index && o.UndoUntil != nil })
 		return nil
 	})
+	printUndo(s.Err, saved)
+}
+
+// printUndo also names the changes that its command leaves, which would otherwise seem to have been taken back.
+func printUndo(out io.Writer, saved []applied) {
 	var indexes []uint64
+	var left []applied
 	for _, step := range saved {
-		if step.index != 0 {
+		if step.undoable {
 			indexes = append(indexes, step.index)
+		} else {
+			left = append(left, step)
 		}
 	}
-	if slices.Sort(indexes); len(indexes) > 0 {
-		fmt.Fprintf(s.Err, "If that was a mistake, run `keelson undo %s`.\n", strings.ReplaceAll(strings.Trim(fmt.Sprint(indexes), "[]"), " ", ","))
+	if len(indexes) == 0 {
+		return
+	}
+	slices.Sort(indexes)
+	fmt.Fprintf(out, "If that was a mistake, run `keelson undo %s`.\n", strings.ReplaceAll(strings.Trim(fmt.Sprint(indexes), "[]"), " ", ","))
+	for _, step := range left {
+		fmt.Fprintf(out, "That does not take back: %s\n", step)
 	}
 }

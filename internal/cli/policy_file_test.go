@@ -121,3 +121,12 @@ func BenchmarkExportReadAndDiff(b *testing.B) {
 		})
 	}
 }
+
+func TestAnApplyNamesTheChangesThatItsUndoLeaves(t *testing.T) {
+	edits, _ := diffPolicies(listingOf(policyFile{}), mustRead(t, `tables: [{name: a, retention: 1d, rollups: [{into: b, window: 1h}]}]`))
+	var out strings.Builder
+	printUndo(&out, []applied{{policyEdit: edits[0], index: 7}, {policyEdit: edits[1], index: 8, undoable: true}})
+	if got := out.String(); !strings.Contains(got, "`keelson undo 8`") || !strings.Contains(got, "does not take back: + a: every 1h into b") {
+		t.Errorf("got:\n%s", got)
+	}
+}
