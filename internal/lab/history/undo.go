@@ -27,6 +27,9 @@ const (
 // wrongly condemned is deleted.
 func DrawUndone(seed uint64) History {
 	d := newRegretter(seed, []string{"2h", "2h", "40s"}[seed%3])
+	if seed%2 == 0 {
+		d.undoAmongWrites()
+	}
 	for range 1 + d.IntN(3) {
 		mistakes := pick(d, 1, 1, 2)
 		for range mistakes {
@@ -45,6 +48,16 @@ func DrawUndone(seed uint64) History {
 	d.say("crash") // The caches would hide the loss.
 	d.windUp()
 	return d.history.erasing(d)
+}
+
+// undoAmongWrites gives no order between a mistake and its undo. An order may stand in the undo's way, and a history that
+// ends at its first undo shows nothing of what one does.
+func (d *drawer) undoAmongWrites() {
+	d.destroyByMistake()
+	for range d.IntN(12) {
+		pick(d, d.write, d.write, d.write, d.sleep, d.sleep, d.changeLeader)()
+	}
+	d.say("undo last")
 }
 
 // DrawHidden returns the history of a seed on a cluster whose orders take a while to become final.
