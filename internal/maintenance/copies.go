@@ -43,8 +43,8 @@ func (s *sentKeys) store(given, answered string) {
 	s.stored[given] = answered
 }
 
-// create uploads an object, and records each key that it sends a request to.
-func (w *worker) create(ctx context.Context, store transfer.Store, job *logpb.Job, o object, moved *atomic.Int64) error {
+// create uploads an object, beginning at a key that has had no request. It records each key that it sends one to.
+func (w *worker) create(ctx context.Context, store transfer.Store, job *logpb.Job, o object, first string, moved *atomic.Int64) error {
 	var used []string // guarded as the job's record is
 	use := func(key string) {
 		w.amend(job.Id, func(own *ownedJob) { used, own.unsettled = append(used, key), append(own.unsettled, key) })
@@ -63,15 +63,15 @@ func (w *worker) create(ctx context.Context, store transfer.Store, job *logpb.Jo
 	if apart && o.lags != nil {
 		store = store.Pressed(o.lags)
 	}
-	use(o.key)
-	reply, err := store.Do(ctx, bucket.Request{Op: bucket.Create, Key: o.key, Body: o.body, Moved: moved})
+	use(first)
+	reply, err := store.Do(ctx, bucket.Request{Op: bucket.Create, Key: first, Body: o.body, Moved: moved})
 	if reply.Unanswered && !apart {
-		w.noteUnanswered(job, o.key)
+		w.noteUnanswered(job, first)
 	}
 	w.amend(job.Id, func(own *ownedJob) {
 		switch {
 		case err == nil:
-			own.store(o.key, cmp.Or(reply.Key, o.key))
+			own.store(o.key, cmp.Or(reply.Key, first))
 		case transfer.NotApplied(err) && errors.Is(err, bucket.ErrDenied):
 			own.settle(used...)
 			own.denied = true

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -48,9 +49,26 @@ func sizeOf(objects []object) (size int64) {
 	return size
 }
 
+// furtherUploads is small, since each leaves keys to be sealed.
+const furtherUploads = 2
+
 // upload creates a reserved key. Only its job writes content there, so any other object is a seal.
+//
+// If the store has given no answer, it goes on at fresh keys for as long as the job had run by then. To begin
+// anew would cost that time too, and would first need the seals of the very keys that are in trouble.
 func (w *worker) upload(ctx context.Context, store transfer.Store, job *logpb.Job, o object, moved *atomic.Int64) error {
-	err := w.create(ctx, store, job, o, moved)
+	giveUp := w.Runtime.Now().Add(time.Duration(w.Replica.View().Clock().Wall - job.GetAt()))
+	err := w.create(ctx, store, job, o, o.key, moved)
+	for range furtherUploads {
+		if !isUnanswered(err) || !w.keepsCopiesApart(job) || !w.Runtime.Now().Before(giveUp) {
+			break
+		}
+		key, refused := w.reserveCopy(ctx, job, o.shard)
+		if refused != nil {
+			break
+		}
+		err = w.create(ctx, store, job, o, key, moved)
+	}
 	if errors.Is(err, bucket.ErrPrecondition) {
 		w.countFenced()
 		err = errSealed
@@ -59,6 +77,10 @@ func (w *worker) upload(ctx context.Context, store transfer.Store, job *logpb.Jo
 		return fmt.Errorf("upload %s: %w", o.key, err)
 	}
 	return nil
+}
+
+func isUnanswered(err error) bool {
+	return err != nil && !bucket.IsRefusal(err) && !errors.Is(err, bucket.ErrThrottled)
 }
 
 func (w *worker) checkContent(ctx context.Context, key string) error {

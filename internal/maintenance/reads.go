@@ -64,9 +64,13 @@ func (o *watchedObjects) GetRange(ctx context.Context, key string, offset, lengt
 }
 
 // worthWaiting reports whether a read has succeeded lately enough. A call waits the longer, the more it has to lose.
+// Its first read may lie on the ailing machine too, but one that fails at once is left to the job's next attempt.
 func (o *watchedObjects) worthWaiting(now time.Time) bool {
-	last := o.answered.Load()
-	return last != nil && now.Sub(*last) < maxPatience+last.Sub(o.step.began)
+	if last := o.answered.Load(); last != nil {
+		return now.Sub(*last) < maxPatience+last.Sub(o.step.began)
+	}
+	waited := now.Sub(o.step.began)
+	return waited >= requestLimit && waited < maxPatience
 }
 
 // isFinal reports whether the store has answered a read, and would answer the same again.

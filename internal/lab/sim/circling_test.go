@@ -133,6 +133,25 @@ func TestOneAilingMachineOfTheBucketMovesNothing(t *testing.T) {
 	})
 }
 
+// A follower may get through for a while by luck, while the leader does not.
+func TestABucketThatFailsMostRequestsOfAllMovesNothing(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	for name, strike := range map[string]func(*Node){
+		"it throttles":         func(n *Node) { n.BucketThrottle = 0.6 },
+		"it fails in all ways": func(n *Node) { n.BucketTrouble = 0.6 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inSeeds(t, 4, func(s *Script, chores *scenario) {
+				term := s.LastTerm().Term
+				chores.onAll(strike)
+				chores.keepBusy(nil, 20*time.Second)
+				s.demandTerms(term, 0)
+			})
+		})
+	}
+}
+
 func TestOneAilingMachineOfTheBucketOnlySlowsARollupOfManyFiles(t *testing.T) {
 	need.Long(t)
 	InSeeds(t, 8, func(t *testing.T, seed uint64) {
@@ -145,7 +164,7 @@ func TestOneAilingMachineOfTheBucketOnlySlowsARollupOfManyFiles(t *testing.T) {
 		s.Manners = Manners{Ailing: 0.25, Placement: s.dice.Int()}
 		began := s.now
 		s.Send(s.Leader(), s.setPolicy(keptTable, &logpb.Policy{Kind: jobs.Rollup, Into: sumsOf(keptTable), Window: int64(window)}))
-		s.Await("it lands", 6*time.Minute, func() bool { return len(s.data.landed) > 0 })
+		s.Await("it lands", 4*time.Minute, func() bool { return len(s.data.landed) > 0 })
 		t.Log("it took", s.now-began)
 	})
 }
