@@ -14,6 +14,7 @@
 package tally
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -186,7 +187,8 @@ func (t *Tally) Recount(ctx context.Context, reader reading.Reader, sources []*S
 
 // add settles doubts whenever they crowd. That wastes what was read ahead, so it then goes on in rounds of about as many files.
 func (t *Tally) add(ctx context.Context, reader reading.Reader, sources []*Source, stripes StripeSet) error {
-	sources = inOrder(sources)
+	// By their ends, and not their starts: one late point must not bring a file's fresh ones forward.
+	sources = slices.SortedStableFunc(slices.Values(sources), func(a, b *Source) int { return cmp.Compare(a.File.Span.Max, b.File.Span.Max) })
 	for round := sources; ; {
 		done, err := t.count(ctx, reader, round, stripes)
 		if err != nil {
