@@ -101,7 +101,8 @@ func (c *Cluster) checkMaintenance(before, after *state.View, command *logpb.Job
 		}
 	}
 
-	if copied := command.GetCopy(); after.Jobs().Reserved(copied.GetKey()) {
+	// A compactor's command may come again when its job has landed, and the key is still reserved by the job's remainder.
+	if copied := command.GetCopy(); after.Jobs().Reserved(copied.GetKey()) && !before.Jobs().Reserved(copied.GetKey()) {
 		c.data.reservedAt[copied.GetKey()] = c.data.reservedAt[after.Jobs().Job(copied.GetJob()).GetOutputs()[0]]
 	}
 
