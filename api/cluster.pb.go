@@ -502,6 +502,7 @@ type Standby struct {
 	// The index up to which a promotion would have all. It is zero until the first copy is whole.
 	Index uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
 	// It has all that was confirmed this long ago. Until the first copy is whole, this is the time since it was added.
+	// It includes the staleness of the answering node, and is absent if that has no bound.
 	Lag *durationpb.Duration `protobuf:"bytes,5,opt,name=lag,proto3" json:"lag,omitempty"`
 	// What the mirror is busy with, or what holds it up.
 	Note string `protobuf:"bytes,6,opt,name=note,proto3" json:"note,omitempty"`

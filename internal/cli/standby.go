@@ -7,7 +7,6 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/hint"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
-	"github.com/tidewell-grid/keelson/model"
 )
 
 type standbyCommand struct {
@@ -27,19 +26,18 @@ func (*standbyList) Run(ctx context.Context, s *session) error {
 	return s.show(answer, func() {
 		rows := newTable(s.Out, "STANDBY", "LOCATION", "STATE")
 		for _, standby := range answer.Standbys {
-			rows.row(standby.Name, standby.Location, describeStandby(standby, answer.Read.Model()))
+			rows.row(standby.Name, standby.Location, describeStandby(standby))
 		}
 		rows.flush()
 	})
 }
 
-// describeStandby adds the node's staleness to the lag, since a node that is cut off knows nothing of what was confirmed since.
-func describeStandby(standby *api.Standby, read model.Read) string {
+func describeStandby(standby *api.Standby) string {
 	text := "no whole copy yet"
-	if standby.Index != 0 && read.Staleness == model.UnknownStaleness {
+	if standby.Index != 0 && standby.Lag == nil {
 		text = fmt.Sprintf("up to index %d, and this node cannot tell how far behind that is", standby.Index)
 	} else if standby.Index != 0 {
-		text = fmt.Sprintf("up to index %d, at most %s behind", standby.Index, formatDuration(roughly(standby.Lag.AsDuration()+read.Staleness)))
+		text = fmt.Sprintf("up to index %d, at most %s behind", standby.Index, formatDuration(roughly(standby.Lag.AsDuration())))
 	}
 	if standby.Note != "" {
 		text += "; " + standby.Note

@@ -7,18 +7,15 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/model"
 )
 
-func TestAStaleNodeDoesNotUnderstateAStandbysLag(t *testing.T) {
-	standby := &api.Standby{Index: 64, Lag: durationpb.New(2 * time.Second)}
-	for staleness, want := range map[time.Duration]string{
-		0:                      "up to index 64, at most 2s behind",
-		10 * time.Second:       "up to index 64, at most 12s behind",
-		model.UnknownStaleness: "up to index 64, and this node cannot tell how far behind that is",
+func TestAnUnknownLagIsNotCalledZero(t *testing.T) {
+	for lag, want := range map[*durationpb.Duration]string{
+		durationpb.New(2 * time.Second): "up to index 64, at most 2s behind",
+		nil:                             "up to index 64, and this node cannot tell how far behind that is",
 	} {
-		if got := describeStandby(standby, model.Read{Staleness: staleness}); got != want {
-			t.Errorf("a node that is %v stale says %q, want %q", staleness, got, want)
+		if got := describeStandby(&api.Standby{Index: 64, Lag: lag}); got != want {
+			t.Errorf("a lag of %v gives %q, want %q", lag, got, want)
 		}
 	}
 }

@@ -70,7 +70,7 @@ func printLead(out io.Writer, status *api.GetStatusResponse) {
 		rows.row("Archive", describeArchive(status))
 	}
 	for _, standby := range status.Standbys {
-		rows.row("Standby", standby.Name+": "+describeStandby(standby, read.Model()))
+		rows.row("Standby", standby.Name+": "+describeStandby(standby))
 	}
 	rows.row("Catalog", count(status.Files, "file")+"; "+describeCollection(status.Work))
 	if n := len(status.Runs); n > 0 {

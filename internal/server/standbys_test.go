@@ -1,9 +1,11 @@
 package server
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -22,5 +24,28 @@ func TestAStandbyIsInTheMetricsBeforeAnyMirrorHasRun(t *testing.T) {
 	r.addStandby("north")
 	if exported := r.scrape(); !strings.Contains(exported, `keelson_standby_lag_seconds{standby="north"}`) {
 		t.Error(exported)
+	}
+}
+
+func TestANodeThatIsCutOffDoesNotUnderstateAStandbysLag(t *testing.T) {
+	r := start(t)
+	r.addStandby("north")
+	const metric = `keelson_standby_lag_seconds{standby="north"} `
+	recovery := api.NewRecoveryServiceClient(http.DefaultClient, r.url)
+	listed := func() *api.Standby {
+		answer, err := recovery.ListStandbys(t.Context(), connect.NewRequest(&api.ListStandbysRequest{}))
+		r.check(err)
+		return answer.Msg.Standbys[0]
+	}
+	if exported := r.scrape(); !strings.Contains(exported, metric+"+Inf") || listed().Lag != nil {
+		t.Errorf("a node that has never heard from a leader gives %v, and exports %s", listed(), exported)
+	}
+
+	r.solo.Replica.Confirm(r.solo.Replica.Position().Index, time.Now().Add(-time.Hour))
+	var exported float64
+	_, value, _ := strings.Cut(r.scrape(), metric)
+	_, err := fmt.Sscan(value, &exported)
+	if lag := listed().Lag.AsDuration(); err != nil || lag < time.Hour || exported < time.Hour.Seconds() {
+		t.Errorf("a node that is an hour stale gives %v, and exports %v: %v", lag, exported, err)
 	}
 }

@@ -3,6 +3,7 @@ package health
 import (
 	"context"
 	"fmt"
+	"math"
 	"strings"
 	"sync"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 const (
@@ -75,23 +77,36 @@ func (n *standbyNews) read(standbys []*logpb.Standby) {
 
 // Standbys says how far each standby of a view has come. It may wait a second for the bucket.
 func (m *Monitor) Standbys(view *state.View) (all []*api.Standby) {
-	for i, report := range m.standbys.of(view) {
-		all = append(all, standbyOf(view, view.Jobs().Standbys()[i], report))
+	reports := m.standbys.of(view)
+	latest, read := m.node.Replica().Read(time.Now()) // A time from before that wait would understate the lag.
+	for i, report := range reports {
+		standby := standbyOf(view, view.Jobs().Standbys()[i], report)
+		if latest != nil {
+			standby.Lag = lagBehind(latest, read, view.Jobs().Standbys()[i], report)
+		}
+		all = append(all, standby)
 	}
 	return all
 }
 
-// standbyOf takes the lag by the cluster's clock alone. So a mirror that has died shows as lag.
-func standbyOf(view *state.View, listed *logpb.Standby, report discovery.StandbyReport) *api.Standby {
-	standby := &api.Standby{
-		Name: listed.Name, Location: listed.Location, Added: api.TimeOf(listed.At), Index: report.Index,
-		Note: strings.ToValidUTF8(report.Note, ""), Endpoint: report.Endpoint, PrimaryEndpoint: report.PrimaryEndpoint,
+// lagBehind goes by the cluster's clock, so a mirror that has died shows as lag. That clock stands still in a node which is
+// cut off, so the node's staleness is added. It returns nil if that has no bound.
+func lagBehind(view *state.View, read model.Read, listed *logpb.Standby, report discovery.StandbyReport) *durationpb.Duration {
+	if read.Staleness == model.UnknownStaleness {
+		return nil
 	}
 	since := listed.At
 	if report.Index != 0 {
 		since = report.Wall
 	}
-	standby.Lag = durationpb.New(max(0, time.Duration(view.Clock().Wall-since)))
+	return durationpb.New(max(0, time.Duration(view.Clock().Wall-since)+read.Staleness))
+}
+
+func standbyOf(view *state.View, listed *logpb.Standby, report discovery.StandbyReport) *api.Standby {
+	standby := &api.Standby{
+		Name: listed.Name, Location: listed.Location, Added: api.TimeOf(listed.At), Index: report.Index,
+		Note: strings.ToValidUTF8(report.Note, ""), Endpoint: report.Endpoint, PrimaryEndpoint: report.PrimaryEndpoint,
+	}
 	if report.Epoch == view.Roster().Epoch { // A restore may have brought rows back.
 		standby.ErasedThrough = report.Erased
 	}
@@ -132,7 +147,11 @@ func (p *problems) inStandbys(status *api.GetStatusResponse) {
 
 func (e exporter) standbys(status *api.GetStatusResponse) {
 	for _, standby := range status.Standbys {
-		e.gauge("standby_lag_seconds", "The standby has all that was confirmed this long ago. Until it is whole, this is the time since it was added.",
-			standby.Lag.AsDuration().Seconds(), "standby", standby.Name)
+		lag := math.Inf(1)
+		if standby.Lag != nil {
+			lag = standby.Lag.AsDuration().Seconds()
+		}
+		e.gauge("standby_lag_seconds", "The standby has all that was confirmed this long ago. Until it is whole, this is the time since it was added. It is +Inf if this node cannot tell.",
+			lag, "standby", standby.Name)
 	}
 }

@@ -115,6 +115,7 @@ function archive({ archive }) {
 function standbys({ standbys = [] }) {
   if (standbys.length === 0) return [figure("Standby", "none", "no copy in a second region", "")];
   return standbys.map(({ name, index, lag }) => {
+    if (index && !lag) return figure("Standby behind by", "unknown", name, "warn");
     const behind = seconds(lag);
     return figure("Standby behind by", index ? duration(behind) : "no copy yet", name, behind > 60 ? "bad" : behind > 10 || !index ? "warn" : "");
   });
