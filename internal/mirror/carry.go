@@ -35,7 +35,11 @@ func (m *mirror) carry(ctx context.Context) (whole bool, _ error) {
 	if err == nil {
 		err = m.forgiveForeign(ctx)
 	}
-	switch lacking := m.backlog.debts; {
+	lacking := m.backlog.debts
+	if s.isNews { // Reading on gets these forgiven. The pause after a failure would keep the mirror too late for that.
+		lacking = slices.DeleteFunc(slices.Clone(lacking), func(d debt) bool { return d.isForeignIn(s.view) })
+	}
+	switch {
 	case err != nil:
 		return false, err
 	case len(lacking) > 0 && wasLacking && !s.isBehind:
@@ -48,7 +52,7 @@ func (m *mirror) carry(ctx context.Context) (whole bool, _ error) {
 func (m *mirror) payDebts(ctx context.Context) (failure error) {
 	view, b := m.source.view, &m.backlog
 	isListing := b.unlisted != 0
-	owed := filesOf(b.debts)
+	owed := filesToTry(view, b.debts)
 	if isListing {
 		var err error
 		owed, err = m.findLacking(ctx, view)
@@ -81,10 +85,13 @@ func (m *mirror) payDebts(ctx context.Context) (failure error) {
 	return cmp.Or(gaveUp, failure)
 }
 
-func filesOf(debts []debt) iter.Seq[model.File] {
+// filesToTry leaves out the files of other programs that only wait to be forgiven. To ask for each again would make every round
+// longer than the last.
+func filesToTry(view *state.View, debts []debt) iter.Seq[model.File] {
 	return func(yield func(model.File) bool) {
 		for _, d := range debts {
-			if !yield(d.File) {
+			waits := d.failure != nil && d.isForeignIn(view)
+			if !waits && !yield(d.File) {
 				return
 			}
 		}
@@ -95,7 +102,7 @@ func filesOf(debts []debt) iter.Seq[model.File] {
 // It does so only if the mirror is not so late that the cluster may have deleted them.
 func (m *mirror) forgiveForeign(ctx context.Context) error {
 	s := m.source
-	isForeign := func(d debt) bool { return !isOwn(s.view, d.Key) }
+	isForeign := func(d debt) bool { return d.isForeignIn(s.view) }
 	first := slices.IndexFunc(m.backlog.debts, isForeign)
 	if first < 0 {
 		return nil
@@ -217,7 +224,7 @@ func isLive(view *state.View, file model.File) bool {
 	return live
 }
 
-// isOwn reports whether a key is in the cluster's folder.
-func isOwn(view *state.View, key string) bool {
-	return strings.HasPrefix(key, garbage.Folder(view.Roster().Cluster))
+// isForeignIn reports whether the object is outside the cluster's folder.
+func (d debt) isForeignIn(view *state.View) bool {
+	return !strings.HasPrefix(d.Key, garbage.Folder(view.Roster().Cluster))
 }
