@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
@@ -162,26 +163,40 @@ func (p *Promotion) takeTheRest(ctx context.Context, loseTheRest bool) (fenced b
 	if shortfall != nil && (!loseTheRest || p.Name != m.claim.Standby.Name) {
 		return false, shortfall
 	}
-	if err := m.fenceOld(ctx, p.old.Cluster); err != nil {
-		return false, errors.Join(shortfall, fmt.Errorf("fence %v: %w", m.Primary.Place, err))
+	// The writers go on for some seconds until they meet the stopper. What is copied meanwhile need not be copied in the pause.
+	var unfenced error
+	var hasFailed atomic.Bool
+	fencing := m.Runtime.NewGroup()
+	fencing.Go(func() {
+		unfenced = m.fenceOld(ctx, p.old.Cluster)
+		hasFailed.Store(unfenced != nil)
+	})
+	if shortfall == nil {
+		if err := m.until(ctx, restPatience, func() bool { return hasFailed.Load() || m.hasTheRest() }); isLasting(err) {
+			shortfall = err
+		}
+	}
+	fencing.Wait()
+	if unfenced != nil {
+		return false, errors.Join(shortfall, fmt.Errorf("fence %v: %w", m.Primary.Place, unfenced))
+	}
+	if shortfall == nil {
+		shortfall = m.until(ctx, restPatience, m.hasTheRest)
 	}
 	if shortfall != nil {
 		return true, shortfall
-	}
-	if m.source != nil { // The writers have gone on to the stopper meanwhile.
-		m.source.width = max(m.source.width, 2*firstLead)
-	}
-	err := m.until(ctx, restPatience, func() bool {
-		return m.source != nil && m.source.isFenced && m.held.Load().view == m.source.view
-	})
-	if err != nil {
-		return true, err
 	}
 	claim, err := discovery.ReadClaim(ctx, m.Primary)
 	if err == nil && claim.Cluster != p.old.Cluster { // The stopper was then a restore's.
 		return false, fmt.Errorf("%v has been restored meanwhile", m.Primary.Place)
 	}
 	return true, err
+}
+
+// hasTheRest reports whether the standby has all that comes before a stopper.
+func (m *mirror) hasTheRest() bool {
+	held := m.held.Load()
+	return m.source != nil && m.source.isFenced && held != nil && held.view == m.source.view
 }
 
 // chainCovers reports whether the standby's chain has passed an extent, whichever mirror has taken it there. One that keeps
