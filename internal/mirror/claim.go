@@ -152,6 +152,11 @@ func (m *mirror) checkListed(ctx context.Context) (bool, error) {
 	if !s.isNews || s.isBehind {
 		return false, nil
 	}
+	if m.scout != nil { // Its reads do not show where the archive ends, and a later entry may add the standby again.
+		if later, err := m.chainIn(m.Primary, clusterOf(s.view)).Next(ctx, s.cursor, 1); err != nil || len(later) > 0 {
+			return false, err
+		}
+	}
 	return false, m.leaveList(ctx)
 }
 

@@ -88,15 +88,23 @@ func (m *mirror) readNext(ctx context.Context) ([]*sighting, error) {
 
 // widthAfter asks for twice as many segments as the last read got, so that an idle cluster costs few requests.
 func widthAfter(segments []*archive.Segment) int {
-	largest := 1
+	width := 2*len(segments) + leastWidth
 	for _, segment := range segments {
-		bytes := 0
-		for _, e := range segment.Entries {
-			bytes += len(e.Data)
-		}
-		largest = max(largest, bytes)
+		width = min(width, widestFor(segment))
 	}
-	return min(2*len(segments)+2, widestRead, max(readBytes/largest, 2))
+	return width
+}
+
+// widestFor returns how many segments like this one may be asked for at once.
+func widestFor(segment *archive.Segment) int {
+	return min(widestRead, max(readBytes/max(bytesIn(segment), 1), leastWidth))
+}
+
+func bytesIn(segment *archive.Segment) (bytes int) {
+	for _, e := range segment.Entries {
+		bytes += len(e.Data)
+	}
+	return bytes
 }
 
 // take replays the next segment, and adds to the backlog what the standby lacks of it.
@@ -227,7 +235,7 @@ func (m *mirror) leap(ctx context.Context) error {
 			return err
 		}
 	}
-	m.source = &source{state: latest, view: view, cursor: extent.End.Cursor, width: 2, isNews: true, hasLeapt: true, heardAt: m.Runtime.Now()}
+	m.source = &source{state: latest, view: view, cursor: extent.End.Cursor, width: leastWidth, isNews: true, hasLeapt: true, heardAt: m.Runtime.Now()}
 	m.backlog.leapTo(view.Position().Index)
 	m.backlog.settle(m.end)
 	return nil

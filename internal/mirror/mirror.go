@@ -11,7 +11,7 @@
 //   - carry.go and copier.go copy the objects.
 //   - chain.go then adds one segment to the standby's own chain. Two mirrors race for it as two writers do.
 //
-// Beside that it copies ahead (scout.go), writes checkpoints (checkpoints.go), deletes what no later state can need
+// Beside that it reads and copies ahead (lookout.go, scout.go), writes checkpoints (checkpoints.go), deletes what no later state can need
 // (sweep.go), and tells the cluster how far it has come (report.go).
 package mirror
 
@@ -35,6 +35,8 @@ import (
 const (
 	// roundTime is the least time from one look at the end of the cluster's archive to the next.
 	roundTime = 100 * time.Millisecond
+	// segmentTime is the least from one round to the next while a scout does the looking. It bounds the standby's segments.
+	segmentTime = 50 * time.Millisecond
 	// The pause after a round that has failed doubles from roundTime up to longestPause.
 	longestPause = 2 * time.Second
 	// copyPatience is for how long every round of a single copy may fail.
@@ -212,7 +214,11 @@ func (m *mirror) until(ctx context.Context, patience time.Duration, done func() 
 		} else {
 			pause, worked = roundTime, now
 		}
-		if err == nil && !m.source.isBehind && !done() {
+		switch {
+		case err != nil || m.source.isBehind || done():
+		case m.scout != nil:
+			rest = segmentTime - now.Sub(began)
+		default:
 			rest = roundTime - now.Sub(began)
 		}
 		if rest > 0 && m.Runtime.Sleep(ctx, rest) != nil {

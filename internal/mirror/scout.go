@@ -13,7 +13,7 @@ import (
 )
 
 // scoutLead is how many reads a scout may be ahead of the loop.
-const scoutLead = 16
+const scoutLead = 32
 
 // scout reads the cluster's archive ahead of the loop, and copies the objects that its entries name. The loop is given a read
 // only once those copies have ended, so it never waits for the objects of a later entry than the standby is about to get.
@@ -23,7 +23,6 @@ const scoutLead = 16
 type scout struct {
 	Config
 	copier *copier
-	chain  archive.Chain
 	found  *machine.Queue[*sighting]
 	tasks  machine.Group
 	cancel context.CancelFunc
@@ -34,7 +33,7 @@ type scout struct {
 // sighting is one read of the archive.
 type sighting struct {
 	segments []*archive.Segment
-	// isBehind is set if the read may have stopped short of the end.
+	// isBehind is set if the read may have stopped short of the end. A scout cannot tell, and never sets it.
 	isBehind bool
 	err      error
 	// copied holds by key the files whose objects the standby now has. It is whole once copies has ended.
@@ -53,11 +52,11 @@ func (m *mirror) keepScout(ctx context.Context, failure error) {
 	case m.scout == nil:
 		ctx, cancel := context.WithCancel(ctx)
 		next := &scout{
-			Config: m.Config, copier: m.copier, chain: m.chainIn(m.Primary, clusterOf(s.view)),
+			Config: m.Config, copier: m.copier,
 			found: machine.NewQueue[*sighting](m.Runtime, scoutLead), tasks: m.Runtime.NewGroup(), cancel: cancel,
 		}
-		after, width := s.cursor, s.width
-		next.tasks.Go(func() { next.run(ctx, after, width) })
+		ahead := newLookout(m.chainIn(m.Primary, clusterOf(s.view)), next.tasks, s.cursor, s.width)
+		next.tasks.Go(func() { next.run(ctx, ahead) })
 		m.scout = next
 	}
 }
@@ -71,32 +70,25 @@ func (m *mirror) dismissScout() {
 }
 
 // run ends with its first failure, and at a stopper.
-func (s *scout) run(ctx context.Context, after archive.Cursor, width int) {
+func (s *scout) run(ctx context.Context, ahead *lookout) {
 	for {
-		began := s.Runtime.Now()
 		seen := &sighting{copied: map[string]model.File{}, copies: s.Runtime.NewGroup()}
-		seen.segments, seen.err = s.chain.Next(ctx, after, width)
-		seen.isBehind = len(seen.segments) == width
-		seen.copies.Go(func() { s.copy(ctx, seen) })
+		seen.segments, seen.err = ahead.next(ctx)
+		admitted := s.Runtime.NewSignal()
+		seen.copies.Go(func() { s.copy(ctx, seen, admitted) })
 		s.tasks.Go(seen.copies.Wait)
 		if s.found.Put(ctx, seen) != nil || seen.err != nil {
 			return
 		}
-		for _, segment := range seen.segments {
-			if segment.Stopper {
-				return
-			}
-			after = segment.Cursor
-		}
-		width = widthAfter(seen.segments)
-		if rest := roundTime - s.Runtime.Now().Sub(began); !seen.isBehind && rest > 0 && s.Runtime.Sleep(ctx, rest) != nil {
+		// The oldest objects get their room first. Otherwise the standby would gain nothing until all that has been read is copied.
+		if admitted.Wait(ctx) != nil || slices.ContainsFunc(seen.segments, func(segment *archive.Segment) bool { return segment.Stopper }) {
 			return
 		}
 	}
 }
 
-// copy leaves each failure to the loop, which meets it again.
-func (s *scout) copy(ctx context.Context, seen *sighting) {
+// copy raises a signal once all of its copies have begun. It leaves each failure to the loop, which meets it again.
+func (s *scout) copy(ctx context.Context, seen *sighting, admitted machine.Signal) {
 	defer seen.ended.Store(true)
 	var named []model.File
 	for _, segment := range seen.segments {
@@ -106,7 +98,11 @@ func (s *scout) copy(ctx context.Context, seen *sighting) {
 			}
 		}
 	}
-	_ = s.copier.copyAll(ctx, slices.Values(named), func(file model.File, err error) {
+	files := func(yield func(model.File) bool) {
+		slices.Values(named)(yield)
+		admitted.Raise()
+	}
+	_ = s.copier.copyAll(ctx, files, func(file model.File, err error) {
 		if err == nil {
 			seen.copied[file.Key] = file
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/mirror"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
@@ -63,6 +64,59 @@ func TestAWriteWaitsForNoCopyButItsOwn(t *testing.T) {
 		mirroring.Wait()
 		if reads := primary.reads.Load(); reads != writes {
 			s.t.Errorf("%d objects took %d reads", writes, reads)
+		}
+	})
+}
+
+// In reads that take turns, each segment would wait for the slowest request of its read, even one for a key that is not there yet.
+func TestASegmentWaitsForNoLaterKey(t *testing.T) {
+	const usually, slowest, arrives = 100 * time.Millisecond, 3 * time.Second, 350 * time.Millisecond
+	atSite(t, func(s *site) {
+		var slowKey atomic.Value
+		cfg := between(slowly(s.from, func(r bucket.Request) time.Duration {
+			if r.Key == slowKey.Load() {
+				return slowest
+			}
+			return usually
+		}), s.to)
+		s.addStandby(cfg.Standby.Place)
+		defer s.run(cfg)()
+		time.Sleep(5 * time.Second)
+		s.save(rows)
+		time.Sleep(time.Second)
+
+		primary := archive.Chain{Runtime: machine.System(), Store: s.from, Cluster: "test", Epoch: 1}
+		slowKey.Store(primary.Key(must(primary.Last(s.t.Context())).Cursor.Number + 2))
+		time.Sleep(time.Second)
+		s.save(rows)
+		time.Sleep(arrives)
+		if has, want := s.mirrored(), s.State.Position().Index; has != want {
+			s.t.Errorf("the standby has index %d, and not yet %d", has, want)
+		}
+	})
+}
+
+func TestAStandbyThatWasRemovedAndAddedAgainIsKept(t *testing.T) {
+	atSite(t, func(s *site) {
+		cfg := between(slowly(s.from, always(100*time.Millisecond)), s.to)
+		s.addStandby(cfg.Standby.Place)
+		kill := s.run(cfg)
+		time.Sleep(5 * time.Second)
+		kill()
+		saveMany := func() {
+			for range 50 {
+				s.save(rows)
+			}
+		}
+		saveMany()
+		s.order(&logpb.Order{Action: &logpb.Order_RemoveStandby{RemoveStandby: "north"}})
+		saveMany()
+		saveMany()
+		s.addStandby(cfg.Standby.Place)
+		defer s.run(cfg)()
+		time.Sleep(5 * time.Second)
+		if has, want := s.mirrored(), s.State.Position().Index; has != want {
+			s.t.Errorf("the standby has index %d, and not %d", has, want)
 		}
 	})
 }

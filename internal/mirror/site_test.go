@@ -83,7 +83,10 @@ func (s *site) save(object []byte, inputs ...model.File) model.File {
 
 func (s *site) addStandby(place bucket.Place) {
 	standby := &logpb.Standby{Name: "north", Location: place.Location.String()}
-	order := &logpb.Order{Action: &logpb.Order_AddStandby{AddStandby: standby}}
+	s.order(&logpb.Order{Action: &logpb.Order_AddStandby{AddStandby: standby}})
+}
+
+func (s *site) order(order *logpb.Order) {
 	s.check(s.Apply(must(state.EncodeJobs(s.ID(), &logpb.JobsCommand{Change: &logpb.JobsCommand_Order{Order: order}}))).Err())
 	s.archive()
 }
