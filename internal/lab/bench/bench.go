@@ -54,7 +54,7 @@ type Options struct {
 	Settle  time.Duration `default:"40s" help:"How long the dashboards' files must stay the same before they are queried." json:"-"`
 
 	Changes int `default:"1000000" help:"Changes with which the ceiling is measured." json:"-"`
-	Planted int `default:"10000000" help:"Files in the catalog that the crowd joins." json:"-"`
+	Planted int `default:"10000000" help:"Files in the catalog that the crowd joins, and in the large copy." json:"-"`
 	Crowd   int `default:"20" help:"Readers that join it at once." json:"-"`
 }
 
@@ -140,6 +140,10 @@ func newRun(options Options, report *Report, progress io.Writer) *run {
 }
 
 func (r *run) measure(ctx context.Context, system System, scenarios []scenario) (err error) {
+	if s := scenarios[0]; s.inProcess {
+		r.tell("%s", s.name)
+		return s.run(r, ctx)
+	}
 	r.tell("starting %s", system.Name())
 	if scenarios[0].name == "overload" {
 		scarce[r.Resource](&r.Setup)

@@ -137,3 +137,16 @@ func TestUnknownScenarioIsNamed(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 }
+
+func TestAFirstCopyStoresEveryObjectAndNeverPassesTheLink(t *testing.T) {
+	need.Long(t)
+	options := small("first-copy", "large-copy")
+	options.Duration, options.Planted = 10*time.Millisecond, 1500
+	report, err := Run(t.Context(), newFake(""), options, io.Discard)
+	if err != nil || report.Checked != 4 || figure(t, report, "large-copy", "files") != 1501 {
+		t.Fatalf("error %v in %+v", err, report)
+	}
+	if share := figure(t, report, "first-copy-40000kB", "share_of_link_percent"); share <= 0 || share > 100 {
+		t.Errorf("a copy has used %v%% of the link", share)
+	}
+}

@@ -87,7 +87,7 @@ func (g *region) startNodes(setup Setup) (err error) {
 	store.URL = g.nearURL
 	g.nodes, err = local.New(local.Config{
 		Binary: g.first.processes.Nodes()[0].Binary, Dir: filepath.Join(g.first.dir, "north"), Store: &store, TLS: setup.Realistic,
-		Writers: setup.Writers, Readers: 1, Compactors: setup.Compactors,
+		Port: g.first.processes.NextPort(), Writers: setup.Writers, Readers: 1, Compactors: setup.Compactors,
 	})
 	if err != nil {
 		return err

@@ -23,6 +23,8 @@ type scenario struct {
 	standby bool
 	// bare is set if it ends the cluster. It then runs with nothing beside it, and checks its own answers.
 	bare bool
+	// inProcess is set if it starts no cluster.
+	inProcess bool
 }
 
 var allScenarios = []scenario{
@@ -54,6 +56,11 @@ var allScenarios = []scenario{
 	{name: "together", group: "backlogs", run: (*run).together, alone: true},
 	backfill("backfill", inTimeOrder), backfill("scattered", scattered), backfill("export", asExported),
 
+	{name: "move-region", group: "standby", run: (*run).moveRegion, alone: true, bare: true},
+	{name: "lose-region", group: "standby", run: (*run).loseRegion, alone: true, bare: true},
+	{name: "first-copy", group: "standby", run: (*run).firstCopy, alone: true, inProcess: true},
+	{name: "large-copy", group: "standby", run: (*run).largeCopy, alone: true, inProcess: true},
+
 	{name: "endure", run: (*run).endure, farm: true, standby: true, alone: true},
 	farmScenario("moves", "", (*farm).moves),
 	{name: "overload", run: (*run).overload, alone: true},
@@ -64,8 +71,6 @@ var allScenarios = []scenario{
 	{name: "zone", run: (*run).zone, alone: true},
 	{name: "outside", run: (*run).outside, alone: true},
 	{name: "undo", run: (*run).undo, alone: true},
-	{name: "lose-region", run: (*run).loseRegion, alone: true, bare: true},
-	{name: "move-region", run: (*run).moveRegion, alone: true, bare: true},
 	{name: "ladder", run: (*run).ladder},
 	{name: "ceiling", run: (*run).ceiling, alone: true},
 	{name: "fleet", run: (*run).fleet, alone: true},
@@ -101,8 +106,9 @@ func ScenarioHelp() string {
 		groups[s.group] = append(groups[s.group], s.name)
 	}
 	list := func(names []string) string { return strings.Join(names, ", ") }
-	return fmt.Sprintf("Any of peak (or its parts: %s), gaps (%s), scale (%s), maintenance (%s), backlogs (%s), %s. The default is %s.",
-		list(peakScenarios), list(groups["gaps"]), list(groups["scale"]), list(groups["maintenance"]), list(groups["backlogs"]), list(groups[""]), list(defaultScenarios))
+	return fmt.Sprintf("Any of peak (or its parts: %s), gaps (%s), scale (%s), maintenance (%s), backlogs (%s), standby (%s), %s. The default is %s.",
+		list(peakScenarios), list(groups["gaps"]), list(groups["scale"]), list(groups["maintenance"]), list(groups["backlogs"]),
+		list(groups["standby"]), list(groups[""]), list(defaultScenarios))
 }
 
 func scenariosNamed(names []string) ([]scenario, error) {

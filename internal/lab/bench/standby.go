@@ -13,8 +13,12 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// beatInterval is the rest between two beats.
-const beatInterval = 50 * time.Millisecond
+const (
+	// beatInterval is the rest between two beats.
+	beatInterval = 50 * time.Millisecond
+	// lagInStep is the lag at which a mirror has caught up.
+	lagInStep = 2 * time.Second
+)
 
 // beat is a point that is written only once the one before is confirmed. The nth has the value n.
 type beat struct {
@@ -58,9 +62,12 @@ func (r *run) loseRegion(ctx context.Context) error {
 	})
 }
 
-// moveRegion measures a mirror under load, and then promotes the standby while that goes on.
+// moveRegion measures a mirror under load and after a kill, and then promotes the standby while that goes on.
 func (r *run) moveRegion(ctx context.Context) error {
 	return r.withStandby(ctx, func(g *region, p *pulse, stopLoad func()) error {
+		if err := r.restartMirror(ctx, g, p); err != nil {
+			return err
+		}
 		row, began := Row{Scenario: "region-moved"}, time.Now()
 		if err := errors.Join(g.promote(ctx), r.writeThere(ctx, g)); err != nil {
 			return err
@@ -74,6 +81,23 @@ func (r *run) moveRegion(ctx context.Context) error {
 		r.publish(row)
 		return err
 	})
+}
+
+// restartMirror kills the mirror, and starts it again after a stretch.
+func (r *run) restartMirror(ctx context.Context, g *region, p *pulse) error {
+	g.standby.Mirror.Kill()
+	machine.Sleep(ctx, r.Duration)
+	row, began := Row{Scenario: "mirror-restarted"}, time.Now()
+	err := g.standby.Mirror.Start()
+	if err == nil {
+		err = await(ctx, "the restarted mirror", func(context.Context) error { return p.checkMirrored(time.Now().Add(-lagInStep)) })
+	}
+	if err == nil {
+		row.ms("down", r.Duration)
+		row.ms("in_step_after", time.Since(began))
+		r.publish(row)
+	}
+	return err
 }
 
 // withStandby offers points with no standby, and then with one. The load still runs when it calls next.

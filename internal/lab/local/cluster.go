@@ -123,6 +123,13 @@ func New(config Config) (*Cluster, error) {
 	return c, nil
 }
 
+// NextPort returns the Config.Port of a further cluster: the port after this one's last, or zero if this one picks free ports.
+func (c *Cluster) NextPort() int {
+	c.ports.mu.Lock()
+	defer c.ports.mu.Unlock()
+	return c.ports.next
+}
+
 func (c *Cluster) layOut() error {
 	if err := errors.Join(c.layOutCredentials(), c.layOutStore()); err != nil {
 		return err
