@@ -61,14 +61,14 @@ func (s *site) mirrored() uint64 {
 	return must(standby.Last(s.t.Context())).Cursor.Last.Index
 }
 
-// keepSaving archives a commit ten times a second under a grace. It returns the index at the end of each second.
-func (s *site) keepSaving(seconds int, grace time.Duration, files func() []model.File) (indexes []uint64) {
+// keepSaving archives a commit ten times a second under a short grace. It returns the index at the end of each second.
+func (s *site) keepSaving(seconds int, files func() []model.File) (indexes []uint64) {
 	for range seconds {
 		for range 10 {
 			s.Commit(files(), nil)
 			s.Now = s.Now.Add(100 * time.Millisecond)
 			tick := state.Tick{Wall: s.Now, Vouched: s.Now}
-			tick.Settings.Grace = grace
+			tick.Settings.Grace = 2 * time.Second
 			s.Apply(statetest.EncodeTick(level.Newest, tick))
 			s.check(s.recorder.Flush(s.t.Context(), s.from, s.State.View()))
 			time.Sleep(100 * time.Millisecond)
@@ -79,7 +79,7 @@ func (s *site) keepSaving(seconds int, grace time.Duration, files func() []model
 }
 
 func TestAMirrorThatWasKilledIsSoonInStep(t *testing.T) {
-	const grace, down, catchesUp, watched, lag = 2 * time.Second, 10, 6, 5, 2
+	const down, catchesUp, watched, lag = 10, 6, 5, 2
 	for name, file := range map[string]func(*site) model.File{
 		"files with objects": func(s *site) model.File {
 			file := s.own(len(rows))
@@ -99,13 +99,13 @@ func TestAMirrorThatWasKilledIsSoonInStep(t *testing.T) {
 				files := func() []model.File { return []model.File{file(s), file(s), file(s), file(s), file(s)} }
 				kill := s.run(cfg)
 				time.Sleep(10 * time.Second)
-				s.keepSaving(1, grace, files)
+				s.keepSaving(1, files)
 				kill()
-				s.keepSaving(down, grace, files)
+				s.keepSaving(down, files)
 				defer s.run(cfg)()
-				indexes := s.keepSaving(catchesUp, grace, files)
+				indexes := s.keepSaving(catchesUp, files)
 				for range watched {
-					indexes = append(indexes, s.keepSaving(1, grace, files)...)
+					indexes = append(indexes, s.keepSaving(1, files)...)
 					if has, want := s.mirrored(), indexes[len(indexes)-1-lag]; has < want {
 						s.t.Errorf("%d s after the start the standby has index %d, and the cluster had %d %d s ago", len(indexes), has, want, lag)
 					}
