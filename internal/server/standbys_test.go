@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -47,5 +48,10 @@ func TestANodeThatIsCutOffDoesNotUnderstateAStandbysLag(t *testing.T) {
 	_, err := fmt.Sscan(value, &exported)
 	if lag := listed().Lag.AsDuration(); err != nil || lag < time.Hour || exported < time.Hour.Seconds() {
 		t.Errorf("a node that is an hour stale gives %v, and exports %v: %v", lag, exported, err)
+	}
+
+	r.solo.Replica.Confirm(r.solo.Replica.Position().Index, time.Now())
+	if lag := listed().Lag.AsDuration(); lag < service.BetweenTicks || lag >= time.Hour {
+		t.Errorf("a node that is up to date gives %v, though changes are confirmed until the next tick", lag)
 	}
 }

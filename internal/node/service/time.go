@@ -2,8 +2,8 @@ package service
 
 import "time"
 
-// betweenTicks is more than the cluster's time stands still while it has a leader.
-const betweenTicks = 500 * time.Millisecond
+// BetweenTicks is more than the cluster's time stands still while it has a leader.
+const BetweenTicks = 500 * time.Millisecond
 
 // Now returns the cluster's time, or this machine's until the node knows that. Between two ticks the
 // machine's clock moves it on, so that ids tell the order of writes to whoever takes them back after a restore.
@@ -13,5 +13,5 @@ func (s *Service) Now() time.Time {
 		return now
 	}
 	present := view.Clock().Present()
-	return present.Add(min(max(now.Sub(present), 0), betweenTicks))
+	return present.Add(min(max(now.Sub(present), 0), BetweenTicks))
 }

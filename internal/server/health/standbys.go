@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -89,8 +90,8 @@ func (m *Monitor) Standbys(view *state.View) (all []*api.Standby) {
 	return all
 }
 
-// lagBehind goes by the cluster's clock, so a mirror that has died shows as lag. That clock stands still in a node which is
-// cut off, so the node's staleness is added. It returns nil if that has no bound.
+// lagBehind goes by the cluster's clock, so a mirror that has died shows as lag. That clock stands still between two ticks, and
+// for as long as a node is stale, so both are added. It returns nil if the staleness has no bound.
 func lagBehind(view *state.View, read model.Read, listed *logpb.Standby, report discovery.StandbyReport) *durationpb.Duration {
 	if read.Staleness == model.UnknownStaleness {
 		return nil
@@ -99,7 +100,7 @@ func lagBehind(view *state.View, read model.Read, listed *logpb.Standby, report 
 	if report.Index != 0 {
 		since = report.Wall
 	}
-	return durationpb.New(max(0, time.Duration(view.Clock().Wall-since)+read.Staleness))
+	return durationpb.New(max(0, time.Duration(view.Clock().Wall-since)+service.BetweenTicks+read.Staleness))
 }
 
 func standbyOf(view *state.View, listed *logpb.Standby, report discovery.StandbyReport) *api.Standby {
