@@ -172,7 +172,7 @@ func printOutcome(out io.Writer, r past.Report, inDoubt []past.Range) {
 	back := slices.DeleteFunc(slices.Clone(r.Deletes), func(d past.Delete) bool { return d.NotApplied == "" })
 	printAny(out, "Deletes whose rows are back", back, describeLaterDelete)
 	for _, d := range r.Deletes {
-		if d.Stands || d.Sealed {
+		if d.Stands || d.Redacted {
 			fmt.Fprintln(out, printable(fmt.Sprintf("The rows that index %d deleted from %s are back in %s, where they had expired. A reopen or another rollup would count them again. To erase them, delete them there.",
 				d.Index, d.Table, strings.Join(d.Below, " and "))))
 		}

@@ -17,7 +17,7 @@ func TestARestoreNamesTheRawRowsBelowAStandingDelete(t *testing.T) {
 
 func TestARestoreNamesTheRawRowsBelowFrozenWindows(t *testing.T) {
 	var out strings.Builder
-	printOutcome(&out, past.Report{Deletes: []past.Delete{{Index: 7, Table: "hours", Below: []string{"wind"}, Sealed: true}}}, nil)
+	printOutcome(&out, past.Report{Deletes: []past.Delete{{Index: 7, Table: "hours", Below: []string{"wind"}, Redacted: true}}}, nil)
 	if !strings.Contains(out.String(), "index 7 deleted from hours are back in wind") {
 		t.Error(out.String())
 	}

@@ -118,8 +118,8 @@ var plants = []plant{
 	{"expiry freezes nothing", shrunk, []edit{
 		{rules + "whole.go", "s.freeze(r, rows, env)", ""},
 	}},
-	{"a thaw ends a seal", undeleted, []edit{
-		{rules + "tier.go", "(v.trusting || r.windows.Sealed().Overlaps(span))", "v.trusting"},
+	{"a thaw ends a redaction", undeleted, []edit{
+		{rules + "tier.go", "(v.trusting || r.windows.Redacted().Overlaps(span))", "v.trusting"},
 	}},
 	{"a landing makes current what changed after it read", uncounted + "|" + overwrites, []edit{
 		{windowsCode + "dirty.go", "case left.Index <= landing.Read && !partly:", "case !partly:"},
@@ -185,7 +185,7 @@ var plants = []plant{
 		{rules + "table.go", " && t.gone.Len() == 0", ""},
 	}},
 	{"windows with no row freeze and stay closed", "which it could count|never counts", []edit{
-		{rules + "whole.go", "rows := s.shown(env.Catalog, r.Into, r.align(span))", "rows := r.align(span)\n\ts.windowsOf(r).SealToFreeze(rows)"},
+		{rules + "whole.go", "rows := s.shown(env.Catalog, r.Into, r.align(span))", "rows := r.align(span)\n\ts.windowsOf(r).RedactToFreeze(rows)"},
 	}},
 	{"a restore vouches for the time that it lost", uncounted, []edit{
 		{rules + "doubt.go", "s.doubt(t.Name, model.Span{", "_ = (model.Span{"},
@@ -237,6 +237,6 @@ var plants = []plant{
 	}},
 	{"the raise leaves the present window frozen", "which it could count|never counts", []edit{
 		{rules + "raise4.go", " m.thawEmpty,", ""},
-		{rules + "tier.go", "(v.trusting || r.windows.Sealed().Overlaps(span))", "true"},
+		{rules + "tier.go", "(v.trusting || r.windows.Redacted().Overlaps(span))", "true"},
 	}},
 }

@@ -178,7 +178,7 @@ func (p *player) eraseAgain(e erasure, report *past.Report) error {
 			p.model.DeleteBelow(e.table, d.Below, d.Beside, e.windows(d.Window), e.picks)
 			p.Reached["a restore deletes below a rollup"] = true
 		default:
-			p.model.Seal(e.table, e.span)
+			p.model.Redact(e.table, e.span)
 		}
 		p.Reached["a restore repeats a delete"] = true
 		return e.tell(p.model)

@@ -48,8 +48,8 @@ type Delete struct {
 	TookBelow bool `json:"tookBelow,omitempty"`
 	// Stands is set if the restored state takes them from the rollup when that is made.
 	Stands bool `json:"stands,omitempty"`
-	// Sealed is set if the restored rollup has lost the rows, while a table below has rows in those windows again.
-	Sealed bool `json:"sealed,omitempty"`
+	// Redacted is set if the restored rollup has lost the rows, while a table below has rows in those windows again.
+	Redacted bool `json:"sealed,omitempty"`
 	// Widened are the rollups that cannot make a window again which the delete cuts, so that its series go from all of the
 	// window. Those of a drop had yet to make one again after an earlier delete.
 	Widened []string `json:"widened,omitempty"`

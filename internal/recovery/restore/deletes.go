@@ -29,7 +29,7 @@ func (p *aftermath) deletes() []past.Delete {
 	found := p.deletesInOrders()
 	for _, report := range p.reports {
 		for _, d := range report.Deletes {
-			d.NotApplied, d.TookBelow, d.Stands, d.Sealed, d.Widened, d.RepeatedAt, d.Earlier = "", false, false, false, nil, 0, false
+			d.NotApplied, d.TookBelow, d.Stands, d.Redacted, d.Widened, d.RepeatedAt, d.Earlier = "", false, false, false, nil, 0, false
 			d.Uncounted, d.Resumes = nil, nil
 			ordered, known := found[d.ID]
 			if d.Record == nil { // A restore at level 6 has dropped it.

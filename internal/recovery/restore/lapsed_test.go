@@ -135,7 +135,7 @@ func TestARestoreReportsTheRawRowsBelowFrozenWindowsOnlyIfTheyAreBack(t *testing
 	r.erase(t, "hours", firstHour)
 	r.erase(t, "hours", model.Span{Min: hour, Max: 2*hour - 1})
 	r.checkpoint(t)
-	if deletes := r.restore(t, from(withRows)).report.Deletes; !deletes[0].Sealed || deletes[1].Sealed {
+	if deletes := r.restore(t, from(withRows)).report.Deletes; !deletes[0].Redacted || deletes[1].Redacted {
 		t.Errorf("it reports %+v", deletes)
 	}
 }

@@ -128,7 +128,7 @@ func (s repeater) deleteFromRollup(d *past.Delete) error {
 	restored := s.View().Jobs()
 	if restored.Table(d.Table).Grain == d.Window && restored.Root(d.Table) == d.Root() && s.obey(d.Order(d.Cut)) == nil {
 		view := s.View()
-		d.Sealed = view.Jobs().ShowsAny(view, d.Below, d.Windows(d.Window))
+		d.Redacted = view.Jobs().ShowsAny(view, d.Below, d.Windows(d.Window))
 		return nil
 	}
 	d.Stands = !tookBefore && s.Stand(d.Order(d.Cut), d.Window, d.Below)

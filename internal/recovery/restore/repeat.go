@@ -20,7 +20,7 @@ func (s repeater) repeatAll(deletes []past.Delete) {
 	s.Repeat(func() {
 		for i := range deletes {
 			if d := &deletes[i]; d.IsRepeated() {
-				d.NotApplied, d.Stands, d.Sealed, d.Widened = "", false, false, nil
+				d.NotApplied, d.Stands, d.Redacted, d.Widened = "", false, false, nil
 				if err := s.repeat(d); err != nil {
 					d.NotApplied = err.Error()
 				}

@@ -25,9 +25,9 @@ type paging struct {
 	// base is nil if held is the base.
 	base Base
 	held packed.View
-	// The layers have every edit behind the index since. The sealed ones are in order from the newest.
+	// The layers have every edit behind the index since. The closed ones are in order from the newest.
 	since  uint64
-	sealed []layer
+	closed []layer
 	// files and hash are those of the whole catalog.
 	files int
 	hash  uint64
@@ -84,8 +84,8 @@ func (c *Catalog) Rebase(base Base) (moved bool) {
 	if p == nil || index < p.since || index > c.files.Stamp {
 		return false
 	}
-	c.Seal()
-	p.sealed = slices.DeleteFunc(slices.Clone(p.sealed), func(l layer) bool { return l.last <= index })
+	c.BeginLayer()
+	p.closed = slices.DeleteFunc(slices.Clone(p.closed), func(l layer) bool { return l.last <= index })
 	p.base, p.held, p.since = base, packed.View{}, index
 	return true
 }
@@ -100,37 +100,37 @@ func (index unstored) Position() model.Position { return model.Position{Index: u
 func (c *Catalog) Shed(limit int64) (shed bool) {
 	const layers = 4
 	if c.files.Bytes() > limit/layers {
-		c.Seal()
+		c.BeginLayer()
 	}
 	p, total := c.paged, c.files.Bytes()
-	for i, l := range p.sealed {
+	for i, l := range p.closed {
 		if total += l.Bytes(); total > limit {
 			if _, already := p.base.(*unstored); !already {
 				p.base, shed = new(unstored(l.last)), true
 			}
-			p.held, p.since, p.sealed = packed.View{}, l.last, slices.Clone(p.sealed[:i])
+			p.held, p.since, p.closed = packed.View{}, l.last, slices.Clone(p.closed[:i])
 			break
 		}
 	}
 	return shed
 }
 
-// Seal begins a new layer of a paged catalog.
-func (c *Catalog) Seal() {
+// BeginLayer begins a new layer of a paged catalog.
+func (c *Catalog) BeginLayer() {
 	if c.paged != nil && c.files.Len() > 0 {
-		c.paged.sealed = append([]layer{{c.files.Freeze(), c.files.Stamp}}, c.paged.sealed...)
+		c.paged.closed = append([]layer{{c.files.Freeze(), c.files.Stamp}}, c.paged.closed...)
 		c.files = &packed.Map{Stamp: c.files.Stamp}
 	}
 }
 
-// Flatten is given all the files of a view's base, and edits them by the sealed layers. That is the slow part of making
-// a catalog whole. It returns the rest, which does nothing to a catalog that has since been sealed or rebased.
+// Flatten is given all the files of a view's base, and edits them by the closed layers. That is the slow part of making
+// a catalog whole. It returns the rest, which does nothing to a catalog that has since begun a layer or been rebased.
 func (v View) Flatten(files *packed.Map) (finish func(*Catalog)) {
-	for _, l := range slices.Backward(v.paged.sealed) {
+	for _, l := range slices.Backward(v.paged.closed) {
 		l.applyTo(files)
 	}
 	return func(c *Catalog) {
-		if c.paged != nil && c.paged.base == v.paged.base && slices.Equal(c.paged.sealed, v.paged.sealed) {
+		if c.paged != nil && c.paged.base == v.paged.base && slices.Equal(c.paged.closed, v.paged.closed) {
 			layer{c.files.View, c.files.Stamp}.applyTo(files)
 			c.files, c.paged = files, nil
 		}
@@ -210,7 +210,7 @@ func (v View) maps() []packed.View {
 	if v.paged == nil {
 		return maps
 	}
-	for _, l := range v.paged.sealed {
+	for _, l := range v.paged.closed {
 		maps = append(maps, l.View)
 	}
 	return append(maps, v.paged.held)

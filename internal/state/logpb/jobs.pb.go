@@ -4074,7 +4074,7 @@ type RollupRecord struct {
 	// From level 4.
 	Whole    []*Stretch `protobuf:"bytes,50,rep,name=whole,proto3" json:"whole,omitempty"`
 	Taken    []*Stretch `protobuf:"bytes,51,rep,name=taken,proto3" json:"taken,omitempty"`
-	Sealed   []*Stretch `protobuf:"bytes,52,rep,name=sealed,proto3" json:"sealed,omitempty"`
+	Redacted []*Stretch `protobuf:"bytes,52,rep,name=redacted,proto3" json:"redacted,omitempty"`
 	Untagged bool       `protobuf:"varint,53,opt,name=untagged,proto3" json:"untagged,omitempty"`
 	// From level 6.
 	Surplus []*Stretch `protobuf:"bytes,230,rep,name=surplus,proto3" json:"surplus,omitempty"`
@@ -4183,9 +4183,9 @@ func (x *RollupRecord) GetTaken() []*Stretch {
 	return nil
 }
 
-func (x *RollupRecord) GetSealed() []*Stretch {
+func (x *RollupRecord) GetRedacted() []*Stretch {
 	if x != nil {
-		return x.Sealed
+		return x.Redacted
 	}
 	return nil
 }
@@ -6754,7 +6754,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\vReservation\x12\x12\n" +
 	"\x04into\x18\x01 \x01(\tR\x04into\x12\x16\n" +
 	"\x06window\x18\x02 \x01(\x03R\x06window\x121\n" +
-	"\awindows\x18\x03 \x03(\v2\x17.keelson.log.v1.StretchR\awindows\"\xf6\x05\n" +
+	"\awindows\x18\x03 \x03(\v2\x17.keelson.log.v1.StretchR\awindows\"\xfa\x05\n" +
 	"\fRollupRecord\x12.\n" +
 	"\x06policy\x18\x01 \x01(\v2\x16.keelson.log.v1.PolicyR\x06policy\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x18\n" +
@@ -6764,8 +6764,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x05short\x18\x06 \x03(\v2\x17.keelson.log.v1.StretchR\x05short\x12/\n" +
 	"\x06lapsed\x18\a \x03(\v2\x17.keelson.log.v1.StretchR\x06lapsed\x12-\n" +
 	"\x05whole\x182 \x03(\v2\x17.keelson.log.v1.StretchR\x05whole\x12-\n" +
-	"\x05taken\x183 \x03(\v2\x17.keelson.log.v1.StretchR\x05taken\x12/\n" +
-	"\x06sealed\x184 \x03(\v2\x17.keelson.log.v1.StretchR\x06sealed\x12\x1a\n" +
+	"\x05taken\x183 \x03(\v2\x17.keelson.log.v1.StretchR\x05taken\x123\n" +
+	"\bredacted\x184 \x03(\v2\x17.keelson.log.v1.StretchR\bredacted\x12\x1a\n" +
 	"\buntagged\x185 \x01(\bR\buntagged\x122\n" +
 	"\asurplus\x18\xe6\x01 \x03(\v2\x17.keelson.log.v1.StretchR\asurplus\x122\n" +
 	"\adropped\x18\xe7\x01 \x03(\v2\x17.keelson.log.v1.StretchR\adropped\x129\n" +
@@ -7059,7 +7059,7 @@ var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	30,  // 97: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
 	30,  // 98: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
 	30,  // 99: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
-	30,  // 100: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
+	30,  // 100: keelson.log.v1.RollupRecord.redacted:type_name -> keelson.log.v1.Stretch
 	30,  // 101: keelson.log.v1.RollupRecord.surplus:type_name -> keelson.log.v1.Stretch
 	30,  // 102: keelson.log.v1.RollupRecord.dropped:type_name -> keelson.log.v1.Stretch
 	11,  // 103: keelson.log.v1.RollupRecord.surplus_of:type_name -> keelson.log.v1.RowDelete

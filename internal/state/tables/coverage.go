@@ -55,13 +55,13 @@ func (v *View) coverage(table string, span model.Span, wall int64) (coverage mod
 	for _, parts := range v.unreliable(r, span, wall) {
 		lacking.AddAll(parts)
 	}
-	var sealed spans.Timeline
+	var redacted spans.Timeline
 	for below := range v.chain(table) {
-		sealed.AddAll(below.windows.Sealed().Spans(span))
+		redacted.AddAll(below.windows.Redacted().Spans(span))
 	}
 	for reliable := range lacking.Gaps(span, r.Window) {
-		coverage.Whole = slices.AppendSeq(coverage.Whole, sealed.Gaps(reliable, r.Window))
-		for widened := range sealed.Spans(reliable) {
+		coverage.Whole = slices.AppendSeq(coverage.Whole, redacted.Gaps(reliable, r.Window))
+		for widened := range redacted.Spans(reliable) {
 			coverage.Widened = append(coverage.Widened, r.align(widened))
 		}
 	}

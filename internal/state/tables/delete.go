@@ -42,9 +42,9 @@ type Reach struct {
 	// below is set if the delete named a rollup above the table, whose files hold only hidden rows there.
 	below bool
 
-	// Only a delete with no record looks at these. named is set if it was ordered on this rollup, and seals if the
+	// Only a delete with no record looks at these. named is set if it was ordered on this rollup, and redacts if the
 	// windows must freeze, or the source would bring the rows back.
-	named, seals bool
+	named, redacts bool
 }
 
 func validateDelete(d *logpb.RowDelete) error {
@@ -352,7 +352,7 @@ func (s *State) erase(erasure *logpb.Erasure, reaches []Reach, env jobs.Env) {
 	d := erasure.Delete
 	for _, reach := range reaches {
 		if r := s.Table(reach.Table).Rollup; r != nil && !s.trusting && !reach.below {
-			s.sealWidened(r, d.Cut, reach.span)
+			s.redactWidened(r, d.Cut, reach.span)
 		}
 		if reach.Hidden != nil {
 			s.hide(reach.Table, reach.Hidden, env)
@@ -371,9 +371,9 @@ func (s *State) erase(erasure *logpb.Erasure, reaches []Reach, env jobs.Env) {
 	s.finishErasures(erasure.Table, env)
 }
 
-// sealWidened is for the frozen windows that a delete cuts and may be widened to. A table below keeps their points
+// redactWidened is for the frozen windows that a delete cuts and may be widened to. A table below keeps their points
 // from outside its range, and a late point would have such a window made again from a part of those.
-func (s *State) sealWidened(r *Tier, choice logpb.RowDelete_Cut, span model.Span) {
+func (s *State) redactWidened(r *Tier, choice logpb.RowDelete_Cut, span model.Span) {
 	if choice != logpb.RowDelete_CUT_WIDEN {
 		return
 	}

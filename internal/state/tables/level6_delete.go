@@ -34,10 +34,10 @@ func (s *State) eraseUnrecorded(d *logpb.RowDelete, reaches []Reach, env jobs.En
 	if reaches[0].named && s.level >= level.Six {
 		s.noteChain(erasure)
 	}
-	if reaches[0].seals {
-		s.seal(s.Table(erasure.Table).Rollup, spans.Of(d), env)
+	if reaches[0].redacts {
+		s.redact(s.Table(erasure.Table).Rollup, spans.Of(d), env)
 	}
-	s.sealApart(erasure, env.Catalog)
+	s.redactApart(erasure, env.Catalog)
 	s.erase(erasure, reaches, env)
 }
 
@@ -51,7 +51,7 @@ func (p *deletePlan) beginUnrecorded(r *Tier, span model.Span) error {
 	if err := p.reach(r, span, p.delete.Shard == nil || *p.delete.Shard == model.RollupShard); err != nil {
 		return err
 	}
-	p.reaches[0].seals = rowsBelow != nil
+	p.reaches[0].redacts = rowsBelow != nil
 	if rowsBelow == nil && p.level >= level.Six {
 		p.descend(r)
 	}
@@ -72,19 +72,19 @@ func (p *deletePlan) descend(r *Tier) {
 	}
 }
 
-// seal freezes the windows of a span in which a table below has rows that would undo a delete.
-func (s *State) seal(r *Tier, span model.Span, env jobs.Env) {
+// redact freezes the windows of a span in which a table below has rows that would undo a delete.
+func (s *State) redact(r *Tier, span model.Span, env jobs.Env) {
 	rows := spans.Nowhere
 	for below := range s.chain(r.Into) {
 		rows = spans.Hull(rows, s.shown(env.Catalog, below.Source, r.align(span)))
 	}
 	span = r.align(rows)
-	s.windowsOf(r).SealToFreeze(span)
+	s.windowsOf(r).RedactToFreeze(span)
 	s.freeze(r, span, env)
 }
 
-// sealApart is for a delete that names a rollup. One beside it keeps those points, so the two no longer stand in for each other.
-func (s *State) sealApart(erasure *logpb.Erasure, files jobs.Lister) {
+// redactApart is for a delete that names a rollup. One beside it keeps those points, so the two no longer stand in for each other.
+func (s *State) redactApart(erasure *logpb.Erasure, files jobs.Lister) {
 	r := s.Table(erasure.Table).Rollup
 	if r == nil || s.level < level.Six {
 		return

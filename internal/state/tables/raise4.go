@@ -39,7 +39,7 @@ func (s *State) RaiseToFour(reachedThree uint64, withFiles iter.Seq[string], env
 		s.roundedUntil = env.Clock.Latest()
 	}
 	s.trusting = false
-	for _, step := range []func(*Tier){m.guessWhole, m.sealOldWidened, m.thawEmpty, m.remakeTaken} {
+	for _, step := range []func(*Tier){m.guessWhole, m.redactOldWidened, m.thawEmpty, m.remakeTaken} {
 		m.eachTier(step)
 	}
 	if env.Restored { // Nothing says when, or what was lost.
@@ -298,11 +298,11 @@ func (m *mending) watchedFrom(r *Tier) int64 {
 	return spans.Plus(spans.Window(lost.Max, r.Window).Max, 1)
 }
 
-// sealOldWidened keeps closed the windows that a widened delete has emptied, as level 3 did.
-func (m *mending) sealOldWidened(r *Tier) {
+// redactOldWidened keeps closed the windows that a widened delete has emptied, as level 3 did.
+func (m *mending) redactOldWidened(r *Tier) {
 	for below := range m.chain(r.Into) {
 		for _, order := range m.given[below.Source] {
-			m.sealWidened(r, order.GetDelete().GetCut(), spans.Of(order.GetDelete()))
+			m.redactWidened(r, order.GetDelete().GetCut(), spans.Of(order.GetDelete()))
 		}
 	}
 }
@@ -314,7 +314,7 @@ func (m *mending) thawEmpty(r *Tier) {
 	if m.env.Restored && m.reachedThree != m.env.At.Index {
 		deleted := m.deletedFrom(r)
 		for windows := range deleted.Spans(spans.Through(spans.Window(m.env.Clock.Wall, r.Window).Min - 1)) {
-			r.windows.Old().Sealed.AddAll(r.windows.Frozen().Spans(windows))
+			r.windows.Old().Redacted.AddAll(r.windows.Frozen().Spans(windows))
 		}
 	}
 	var kept, empty spans.Timeline
@@ -325,8 +325,8 @@ func (m *mending) thawEmpty(r *Tier) {
 	for short := range m.shortWithin(r, model.AllTime()) {
 		empty.AddAll(slices.Values(m.bare(files, r.Into, short, r.Window)))
 	}
-	for sealed := range r.windows.Sealed().Spans(model.AllTime()) {
-		empty.Cut(sealed)
+	for redacted := range r.windows.Redacted().Spans(model.AllTime()) {
+		empty.Cut(redacted)
 	}
 	for span := range empty.Spans(model.AllTime()) {
 		for _, thawed := range r.windows.Old().Frozen.Cut(span) {

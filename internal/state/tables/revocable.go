@@ -160,7 +160,7 @@ func (v *View) canTakeBack(record *logpb.Revocable) bool {
 	return record.Kind != logpb.Revocable_KIND_UNSPECIFIED
 }
 
-// markedBy returns the windows that a delete keeps, or may seal.
+// markedBy returns the windows that a delete keeps, or may redact.
 func (v *View) markedBy(d *logpb.RowDelete, reaches []Reach) []model.Span {
 	var marked spans.Timeline
 	for _, reach := range reaches {

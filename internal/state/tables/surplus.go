@@ -88,7 +88,7 @@ func (s *State) RecallDeletes(env jobs.Env) {
 		}
 		s.recallDrop(erasure, env.Catalog)
 		s.markThinned(erasure.Table)
-		s.sealApart(erasure, env.Catalog)
+		s.redactApart(erasure, env.Catalog)
 	}
 	hadCleared := map[string]bool{}
 	for order := range s.Orders() {

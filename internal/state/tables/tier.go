@@ -187,11 +187,11 @@ func (s *State) forfeit(r *Tier, span model.Span) {
 }
 
 // protected returns frozen windows of a span that have something to lose by being made again: a row, or if they
-// are sealed, the absence of one that a table below still shows.
+// are redacted, the absence of one that a table below still shows.
 func (v *View) protected(r *Tier, span model.Span, files jobs.Lister) (model.Span, bool) {
 	held, found := v.shows(files, r.Into, span)
 	for below := range v.chain(r.Into) {
-		if !found && (v.trusting || r.windows.Sealed().Overlaps(span)) {
+		if !found && (v.trusting || r.windows.Redacted().Overlaps(span)) {
 			held, found = v.shows(files, below.Source, span)
 		}
 	}
@@ -200,8 +200,8 @@ func (v *View) protected(r *Tier, span model.Span, files jobs.Lister) (model.Spa
 
 // keepsOut reports whether a rollup's record is all that keeps deleted rows, which a table below still shows, from being counted again.
 func (v *View) keepsOut(r *Tier, files jobs.Lister) bool {
-	for sealed := range r.windows.Sealed().Spans(model.AllTime()) {
-		if _, held := v.protected(r, sealed, files); held {
+	for redacted := range r.windows.Redacted().Spans(model.AllTime()) {
+		if _, held := v.protected(r, redacted, files); held {
 			return true
 		}
 	}

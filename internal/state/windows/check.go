@@ -23,7 +23,7 @@ func (r *Record) Check(start int64, index uint64) error {
 	for _, set := range []struct {
 		name    string
 		windows *spans.Timeline
-	}{{"dirty", &r.dirty}, {"frozen", &r.frozen}, {"sealed", &r.sealed}, {"whole", &r.whole}, {"surplus", &r.surplus}, {"dropped", &r.dropped}, {"thinned", &r.thinned}} {
+	}{{"dirty", &r.dirty}, {"frozen", &r.frozen}, {"redacted", &r.redacted}, {"whole", &r.whole}, {"surplus", &r.surplus}, {"dropped", &r.dropped}, {"thinned", &r.thinned}} {
 		for span := range set.windows.Spans(model.AllTime()) {
 			if span.Min > span.Max || span != r.align(span) {
 				return fmt.Errorf("the %s span %s is not whole windows", set.name, spans.Format(span))
@@ -38,9 +38,9 @@ func (r *Record) Check(start int64, index uint64) error {
 			return fmt.Errorf("the windows %s wait for index %d and owe %d, at index %d", spans.Format(dirty.Span), dirty.Index, dirty.Owed, index)
 		}
 	}
-	for sealed := range r.sealed.Spans(model.Span{Min: start, Max: model.AllTime().Max}) {
-		if !r.AllFrozen(sealed) {
-			return fmt.Errorf("the windows %s are sealed, and not all frozen", spans.Format(sealed))
+	for redacted := range r.redacted.Spans(model.Span{Min: start, Max: model.AllTime().Max}) {
+		if !r.AllFrozen(redacted) {
+			return fmt.Errorf("the windows %s are redacted, and not all frozen", spans.Format(redacted))
 		}
 	}
 	if r.short.Len()+r.lapsed.Len() > 0 {

@@ -16,9 +16,9 @@ func (r *Record) Freeze(span model.Span) (owed bool) {
 // Reopened lets whole windows be made again.
 func (r *Record) Reopened(span model.Span) {
 	r.frozen.Cut(span)
-	r.sealed.Cut(span)
+	r.redacted.Cut(span)
 }
 
 // Widened takes a span in whose windows a table below may keep points that these have lost. A late point would have a
 // frozen one made again from a part of those.
-func (r *Record) Widened(span model.Span) { r.sealed.AddAll(r.FrozenWithin(span)) }
+func (r *Record) Widened(span model.Span) { r.redacted.AddAll(r.FrozenWithin(span)) }

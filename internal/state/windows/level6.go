@@ -7,12 +7,12 @@ import (
 
 // Old opens a record to the rules below level 4, and to the raises that convert their results. Those are frozen, and keep
 // to none of the events.
-type Old struct{ Dirty, Frozen, Sealed, Whole, Taken, Short, Lapsed *spans.Timeline }
+type Old struct{ Dirty, Frozen, Redacted, Whole, Taken, Short, Lapsed *spans.Timeline }
 
 // Old is only for those.
 func (r *Record) Old() Old {
-	return Old{&r.dirty, &r.frozen, &r.sealed, &r.whole, &r.taken, &r.short, &r.lapsed}
+	return Old{&r.dirty, &r.frozen, &r.redacted, &r.whole, &r.taken, &r.short, &r.lapsed}
 }
 
-// SealToFreeze is Widened for windows that are about to freeze, as a restore repeats a delete from below level 7.
-func (r *Record) SealToFreeze(span model.Span) { r.sealed.Add(span) }
+// RedactToFreeze is Widened for windows that are about to freeze, as a restore repeats a delete from below level 7.
+func (r *Record) RedactToFreeze(span model.Span) { r.redacted.Add(span) }

@@ -7,14 +7,14 @@ import (
 
 // Share tells a copy of a record that the original still holds its stretches, so that an event leaves those alone.
 func (r *Record) Share() {
-	for _, t := range [...]*spans.Timeline{&r.dirty, &r.frozen, &r.sealed, &r.whole, &r.taken, &r.surplus, &r.dropped, &r.thinned, &r.short, &r.lapsed} {
+	for _, t := range [...]*spans.Timeline{&r.dirty, &r.frozen, &r.redacted, &r.whole, &r.taken, &r.surplus, &r.dropped, &r.thinned, &r.short, &r.lapsed} {
 		t.Share()
 	}
 }
 
 // Store fills in the record's part of the stored form.
 func (r *Record) Store(to *logpb.RollupRecord) {
-	to.Dirty, to.Frozen, to.Sealed = r.dirty.Proto(), r.frozen.Proto(), r.sealed.Proto()
+	to.Dirty, to.Frozen, to.Redacted = r.dirty.Proto(), r.frozen.Proto(), r.redacted.Proto()
 	to.Whole, to.Taken, to.Untagged = r.whole.Proto(), r.taken.Proto(), r.untagged
 	to.Surplus, to.SurplusOf, to.Dropped = r.surplus.Proto(), r.surplusOf, r.dropped.Proto()
 	to.Thinned, to.AddableAt, to.AddableFrom = r.thinned.Proto(), r.addable.at, r.addable.from
@@ -27,7 +27,7 @@ func Load(stored *logpb.RollupRecord) Record {
 	r.addable = addable{stored.AddableAt, stored.AddableFrom}
 	r.dirty.Load(stored.Dirty)
 	r.frozen.Load(stored.Frozen)
-	r.sealed.Load(stored.Sealed)
+	r.redacted.Load(stored.Redacted)
 	r.whole.Load(stored.Whole)
 	r.taken.Load(stored.Taken)
 	r.surplus.Load(stored.Surplus)
@@ -41,5 +41,5 @@ func Load(stored *logpb.RollupRecord) Record {
 // AppendPatched appends the timelines that a reader is sent as patches, since they may be long. Their order is part of
 // that format. Any other travels within the stored form.
 func (r *Record) AppendPatched(to []*spans.Timeline) []*spans.Timeline {
-	return append(to, &r.dirty, &r.frozen, &r.sealed, &r.whole, &r.taken, &r.short, &r.lapsed, &r.thinned)
+	return append(to, &r.dirty, &r.frozen, &r.redacted, &r.whole, &r.taken, &r.short, &r.lapsed, &r.thinned)
 }

@@ -27,7 +27,7 @@ func (r *Record) Settled(index uint64) {
 
 // marks returns the sets that only say which windows are in them.
 func (r *Record) marks() []*spans.Timeline {
-	return []*spans.Timeline{&r.frozen, &r.sealed, &r.whole, &r.taken, &r.surplus, &r.dropped}
+	return []*spans.Timeline{&r.frozen, &r.redacted, &r.whole, &r.taken, &r.surplus, &r.dropped}
 }
 
 // Within returns a copy that knows only of the whole windows within a span.

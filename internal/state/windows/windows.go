@@ -1,7 +1,7 @@
 // Package windows keeps the record of one rollup's windows. Nothing else changes it: package tables reports what has
 // happened, and reads the result.
 //
-// A window is current, dirty or frozen. Apart from that it may be sealed, whole, taken, surplus, dropped or thinned.
+// A window is current, dirty or frozen. Apart from that it may be redacted, whole, taken, surplus, dropped or thinned.
 //
 //	Event       When                                          Its windows become
 //	Written     their inputs have changed                     dirty, unless they are frozen
@@ -10,8 +10,8 @@
 //	GotRows     rows have landed in them                      not taken
 //	Forgiven    a delete no longer waits for them             dirty, and not owed
 //	Freeze      their source has lost rows                    frozen, and not dirty
-//	Reopened    they may be loaded again                      neither frozen nor sealed
-//	Widened     a delete has taken more from them than below  sealed, where they are frozen
+//	Reopened    they may be loaded again                      neither frozen nor redacted
+//	Widened     a delete has taken more from them than below  redacted, where they are frozen
 //	Kept        they go on counting points that have gone     surplus
 //	Outlived    their raw table has been dropped              dropped
 //	Expired     the target's own retention has taken them     taken, and not whole where they had rows
@@ -37,11 +37,11 @@ import (
 type Record struct {
 	size int64
 
-	dirty, frozen, sealed, whole, taken, surplus, dropped spans.Timeline
-	thinned                                               spans.Timeline
-	surplusOf                                             Series
-	untagged                                              bool
-	addable                                               addable
+	dirty, frozen, redacted, whole, taken, surplus, dropped spans.Timeline
+	thinned                                                 spans.Timeline
+	surplusOf                                               Series
+	untagged                                                bool
+	addable                                                 addable
 
 	// short and lapsed are level 3's, which has no whole and no taken.
 	short, lapsed spans.Timeline
@@ -59,8 +59,8 @@ func (r *Record) Dirty() Set { return Set{&r.dirty} }
 // Frozen windows are the only record of rows that their source has lost, and are never made again.
 func (r *Record) Frozen() Set { return Set{&r.frozen} }
 
-// Sealed windows are frozen ones below which a table may still have rows that were deleted from them.
-func (r *Record) Sealed() Set { return Set{&r.sealed} }
+// Redacted windows are frozen ones below which a table may still have rows that were deleted from them.
+func (r *Record) Redacted() Set { return Set{&r.redacted} }
 
 // Whole windows count every saved point, or will once the chain has no dirty window there.
 func (r *Record) Whole() Set { return Set{&r.whole} }

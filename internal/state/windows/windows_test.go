@@ -35,13 +35,13 @@ func TestAFrozenWindowIsNotDirtyUntilItIsReopened(t *testing.T) {
 	r.Widened(nth(0, 2))
 	r.Written(spans.Stretch{Span: nth(0, 2), Index: 3}, apart)
 	expect(t, "dirty", r.Dirty(), nth(0, 0), nth(2, 2))
-	expect(t, "sealed", r.Sealed(), nth(1, 1))
+	expect(t, "redacted", r.Redacted(), nth(1, 1))
 
 	r.Reopened(nth(1, 1))
 	r.Written(spans.Stretch{Span: nth(1, 1), Index: 4}, apart)
 	r.Made(Landing{Span: nth(0, 2), Read: 3})
 	expect(t, "dirty", r.Dirty(), nth(1, 1))
-	expect(t, "sealed", r.Sealed())
+	expect(t, "redacted", r.Redacted())
 }
 
 func TestAnEventOnASharedCopyLeavesTheOriginal(t *testing.T) {
@@ -66,7 +66,7 @@ func TestTheCheckFindsEachBrokenInvariant(t *testing.T) {
 		"before the start":  func(r *Record) { r.dirty.Put(spans.Stretch{Span: nth(-1, -1), Index: 1}) },
 		"wait for index 6":  func(r *Record) { r.dirty.Put(spans.Stretch{Span: nth(4, 4), Index: 6}) },
 		"owe 3":             func(r *Record) { r.dirty.Put(spans.Stretch{Span: nth(4, 4), Index: 2, Owed: 3}) },
-		"not all frozen":    func(r *Record) { r.sealed.Add(nth(0, 1)) },
+		"not all frozen":    func(r *Record) { r.redacted.Add(nth(0, 1)) },
 		"left from level 3": func(r *Record) { r.lapsed.Add(nth(0, 0)) },
 	} {
 		r := New(size)

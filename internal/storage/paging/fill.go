@@ -159,7 +159,7 @@ func (f *filler) makeWhole(ctx context.Context) error {
 	}
 	var sealed catalog.View
 	f.Replica.Rearrange(func(s *state.State) {
-		s.Catalog().Seal()
+		s.Catalog().BeginLayer()
 		sealed = s.Catalog().Freeze()
 	})
 	if manifestOf(sealed) != f.base {

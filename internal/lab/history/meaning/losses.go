@@ -106,7 +106,7 @@ func (m *Model) DeleteBelow(name string, below, named []string, windows Span, pi
 	for _, t := range m.upward(m.table(below[len(below)-1])) {
 		reached := slices.Contains(below, t.name) || slices.Contains(m.downward(t), m.table(name))
 		if !reached {
-			t.sealed = append(t.sealed, windows)
+			t.redacted = append(t.redacted, windows)
 		}
 		t.change(func(p Point, s *standing) {
 			switch row := t.row(p.Time); {
@@ -140,7 +140,7 @@ func (m *Model) Stand(name, root string, window time.Duration, windows Span, pic
 		last = max(last, p.Serial)
 	}
 	m.standing = append(m.standing, standingDelete{name, root, window, windows, picks, last, nil})
-	m.table(name).sealed = append(m.table(name).sealed, windows)
+	m.table(name).redacted = append(m.table(name).redacted, windows)
 }
 
 // obeyStanding follows the setting of a rollup.
@@ -167,22 +167,22 @@ func (m *Model) isStoodOn(root string, p Point) bool {
 	})
 }
 
-// Seal comes before a delete that a restore repeats. If that names a rollup whose source has its rows back,
+// Redact comes before a delete that a restore repeats. If that names a rollup whose source has its rows back,
 // the windows may freeze as if those had gone.
-func (m *Model) Seal(name string, span Span) {
+func (m *Model) Redact(name string, span Span) {
 	t := m.table(name)
 	for _, below := range m.downward(t)[1:] {
 		for p, s := range below.points {
 			if s.shown && t.row(p.Time).overlaps(span) {
-				t.sealed = append(t.sealed, span)
+				t.redacted = append(t.redacted, span)
 				return
 			}
 		}
 	}
 }
 
-func (m *Model) isSealed(t *table, p Point) bool {
-	return slices.ContainsFunc(m.downward(t), func(below *table) bool { return slices.ContainsFunc(below.sealed, t.row(p.Time).overlaps) })
+func (m *Model) isRedacted(t *table, p Point) bool {
+	return slices.ContainsFunc(m.downward(t), func(below *table) bool { return slices.ContainsFunc(below.redacted, t.row(p.Time).overlaps) })
 }
 
 // Doubt is for a delete that a restore says it could not repeat in full. It may or may not hold.

@@ -139,8 +139,8 @@ type table struct {
 	lost []Span
 	// dropped is set from a drop at level 3, which freezes all of time, until the raise.
 	dropped bool
-	// sealed holds the spans in which a restore has frozen the rollup, to repeat a delete.
-	sealed []Span
+	// redacted holds the spans in which a restore has frozen the rollup, to repeat a delete.
+	redacted []Span
 	// spared holds the spans that were deleted below it, in all series and under Lenient rules, since it was cleared.
 	spared []Span
 }
@@ -248,7 +248,7 @@ func (m *Model) Clone() *Model {
 	clone.standing = slices.Clone(m.standing)
 	for name, t := range m.tables {
 		copied := *t
-		copied.points, copied.lost, copied.sealed, copied.cuts = maps.Clone(t.points), slices.Clone(t.lost), slices.Clone(t.sealed), slices.Clone(t.cuts)
+		copied.points, copied.lost, copied.redacted, copied.cuts = maps.Clone(t.points), slices.Clone(t.lost), slices.Clone(t.redacted), slices.Clone(t.cuts)
 		copied.took, copied.spared, copied.retentions = slices.Clone(t.took), slices.Clone(t.spared), slices.Clone(t.retentions)
 		copied.remade = slices.Clone(t.remade)
 		clone.tables[name] = &copied
@@ -358,7 +358,7 @@ func (m *Model) worn(t *table, span Span) bool {
 	for _, member := range family {
 		near := Span{member.row(span.From).From, member.row(span.To - 1).To}
 		if slices.ContainsFunc(family, func(other *table) bool {
-			return near.From < other.reached || other.dropped || slices.ContainsFunc(other.lost, near.overlaps) || slices.ContainsFunc(other.sealed, near.overlaps)
+			return near.From < other.reached || other.dropped || slices.ContainsFunc(other.lost, near.overlaps) || slices.ContainsFunc(other.redacted, near.overlaps)
 		}) {
 			return true
 		}

@@ -275,7 +275,7 @@ func (m *Model) Reopen(name string, span Span, now Time) error {
 				return
 			}
 			// Only a restore leaves a point deleted from a rollup and not from its source.
-			if s.cause == deleted && t.row(p.Time).overlaps(span) && m.source(t).points[p].duty != barred && m.isSealed(t, p) {
+			if s.cause == deleted && t.row(p.Time).overlaps(span) && m.source(t).points[p].duty != barred && m.isRedacted(t, p) {
 				s.duty = free
 			}
 			if below := m.source(t).points[p]; s.duty != barred && t.row(p.Time).overlaps(span) && (below.loose() || below.duty == barred || !below.shown && below.duty != owed) {
@@ -301,7 +301,7 @@ func (m *Model) MustTakeWrite(name string, p Point, now Time) bool {
 func (m *Model) isOpen(t *table, p Point, now Time) bool {
 	protects := func(above *table) bool {
 		row := above.row(p.Time)
-		return above.hull().overlaps(row) && row.To <= max(m.latest, now+max(0, m.skew)) || slices.ContainsFunc(above.sealed, row.overlaps)
+		return above.hull().overlaps(row) && row.To <= max(m.latest, now+max(0, m.skew)) || slices.ContainsFunc(above.redacted, row.overlaps)
 	}
 	return !m.worn(t, p.instant()) || !slices.ContainsFunc(m.upward(t)[1:], protects)
 }

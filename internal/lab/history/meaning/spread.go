@@ -90,7 +90,7 @@ func (m *Model) Resume(name string) error { return m.SetRollup(name, m.table(nam
 func (m *Model) Widen(name string, span Span, picks func(series string) bool) {
 	t := m.table(name)
 	for _, row := range t.cutRows(span) {
-		m.doubted, t.sealed = append(m.doubted, row), append(t.sealed, row)
+		m.doubted, t.redacted = append(m.doubted, row), append(t.redacted, row)
 		for _, above := range m.upward(t) {
 			above.change(func(p Point, s *standing) {
 				switch {
