@@ -36,6 +36,7 @@ The catalog says which files can be unsound: an original's meta shows that it wa
   Instead such a copy now neither expires nor can be dropped while it has a rollup. One that an earlier release let go has left no trace.
 - **A doubt in its place.** A rollup keeps a count, sums, bounds and a last point for each window. Raw points that all lie in the first part of each hour give the same rows as an hourly copy does, and a copy was no order, so the state of an expired one is that of any raw table whose rows have all expired.
   A doubt would therefore have to refuse every rollup of such a table, as of each turbine model that has been retired, until a vouch for which the operator has no more evidence than the cluster. It was not built.
+- **A doubt only of the tables that never took a raw point,** as far as their schemas and files show. It would spare most retired tables. But earlier releases let a copy take raw points too, so it would be one more guess that leaves a case. It was only weighed.
 - **Rewriting the overlapping files that lack nanoseconds** was dropped before it was built, since it has no bound but the size of the bucket.
 
 ## What is left

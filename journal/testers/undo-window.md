@@ -17,5 +17,5 @@ The worst finds all needed two restores that go back, with an undo between them.
 | After 10,000 later orders, an auditor's record lost who gave the order, even of a delete that was still hidden. | The delete keeps that itself. |
 | After as many, `undo` printed nothing, and its question did not name the order. | It describes the order from its record. `history` still lists only the latest 10,000. |
 | A kept original that is deleted for an erasure, and then uploaded again, is adopted with the erased rows. The delete is still called `erased`. | [The cluster now remembers it](../bugs/erased-original-is-uploaded-again.md). |
-| A restore that goes back to level 6 makes a hidden delete final, and its report does not say so. | The page on upgrades says so. |
+| A restore that goes back to level 6 makes a hidden delete final, and its report does not say so. | The report now says so. The test of that showed that a hidden drop was not repeated there at all, since level 6 refused its order, and that is fixed too. |
 | The record of a delete that a restore has repeated has the times of the repeat. | The manual says so. |

@@ -1,9 +1,12 @@
 package restore_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery/copies"
 	"github.com/tidewell-grid/keelson/internal/recovery/restore"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -153,4 +156,25 @@ func TestACopyRepeatsNoDeleteThatItsBackupHides(t *testing.T) {
 	if got := must(source.LaterDeletes(r.State.View())); len(got) != 0 {
 		t.Errorf("it repeats %v", got)
 	}
+}
+
+func TestARestoreNamesTheHiddenOrdersThatItsSourceMakesFinal(t *testing.T) {
+	eachMistake(t, func(t *testing.T, err func(ruin) uint64) {
+		for _, old := range []level.Level{level.Six, level.Newest} {
+			r := newRuinAt(t, old)
+			r.UndoWindow = 0
+			r.save(t, at(1))
+			r.checkpoint(t)
+			backup := r.backUp(t)
+			r.Apply(state.EncodeRaise(level.Newest))
+			r.UndoWindow = undoWindow
+			r.Pass(0)
+			mistake := err(r.byMistake())
+			r.checkpoint(t)
+			r = r.restore(t, from(backup))
+			if r.shows(t); r.report.Deletes[0].Revocable || !strings.Contains(fmt.Sprint(r.report.Caveats), fmt.Sprint("--undo ", mistake)) {
+				t.Errorf("at level %d the report is %+v", old, r.report)
+			}
+		}
+	})
 }

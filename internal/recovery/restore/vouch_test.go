@@ -3,6 +3,7 @@ package restore_test
 import (
 	"testing"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/recovery/restore"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -65,4 +66,10 @@ func TestTheAdvisedVouchTakesInAWindowThatARollupsRetentionFreezes(t *testing.T)
 	if got := plan.InDoubt(); len(got) != 1 || got[0].From.UnixNano() != 0 || got[0].To.UnixNano() != 24*hour-1 {
 		t.Errorf("it advises %v, and not the first day", got)
 	}
+}
+
+func TestTheAdvisedVouchEndsTheDoubtOfAWindowThatFreezesAfterTheRestore(t *testing.T) {
+	r, raw := withAnHour(t)
+	r = r.loseUnsynced(t, hour/2, func(r ruin) { r.expire(t, raw) })
+	known.Bug(t, errorIf(!r.isWhole("hours", firstHour), "the hour is not whole"))
 }

@@ -3,6 +3,7 @@ package restore
 import (
 	"slices"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery/past"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -31,8 +32,17 @@ func (r *Restore) keepUndoWindows(undone map[uint64]bool) {
 		}
 	}
 	for i := range r.Deletes {
-		r.Deletes[i].Revocable = open[r.Deletes[i].ParsedID()]
+		d := &r.Deletes[i]
+		d.Revocable = open[d.ParsedID()] && r.hasUndoWindow()
+		if open[d.ParsedID()] && !d.Revocable && d.IsRepeated() {
+			r.AddCaveat("The order at index %d could still be undone, and this state has no undo window. IT IS FINAL after this restore, unless you add --undo %[1]d.", d.Index)
+		}
 	}
+}
+
+// hasUndoWindow reports whether an order that is repeated in the source can be undone.
+func (r *Restore) hasUndoWindow() bool {
+	return r.Level >= level.Seven && r.past.source.UndoWindow() > 0
 }
 
 // undoCounts is for an order of the source that is no delete. It reports whether the cluster has undone it, unless a restore
