@@ -22,7 +22,7 @@ import (
 //   - Retention only veils the rows that an undo would need: see veil.go.
 //   - Each later entry that could not stand without it is noted: see obstacles.go.
 //
-// So an undo has only to take the record away, and mark some windows due: see revoke.go.
+// So an undo has only to take the record away, and mark some windows due: see revoke.go and revert.go.
 
 // The kinds of order that can be undone.
 const (
