@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery/copies"
@@ -177,4 +178,27 @@ func TestARestoreNamesTheHiddenOrdersThatItsSourceMakesFinal(t *testing.T) {
 			}
 		}
 	})
+}
+
+// promote takes the bucket for a standby that has everything.
+func (r ruin) promote(t *testing.T) ruin {
+	r.archive(t)
+	end := must(r.chain().End(t.Context())).Cursor
+	check(t, r.chain().FenceFrom(t.Context(), end, 0, ""))
+	claim, etag, err := discovery.ReadClaimToReplace(t.Context(), r.store)
+	check(t, err)
+	claim.Standby.Promoting = true
+	check(t, discovery.Replace(t.Context(), r.store, claim, etag))
+	plan := must(restore.PlanPromotion(t.Context(), on(r.store), restore.Promotion{State: r.backUp(t), End: end, Lossless: true}))
+	return r.apply(t, plan, restore.Options{})
+}
+
+func TestAPromotionPassesOnWhatBecameOfARevivedDelete(t *testing.T) {
+	erase := func(r ruin) uint64 { return r.erase(t, "wind", firstHour) }
+	r, _, before, _ := revived(t, erase)
+	r.outwait()
+	r.promote(t).restore(t, from(before)).shows(t)
+
+	r, mistake, before, _ := revived(t, erase)
+	r.undo(t, mistake).promote(t).restore(t, from(before)).shows(t, 1)
 }
