@@ -53,6 +53,9 @@ The race is now only for a follower with at most two troubled calls in its last 
 | A trial that gives up once failures lead by four, 200 | 3.0 s | 5.2 s | 6.0 s |
 | By seven, 600 | 3.0 s | 3.8 s | 5.2 s |
 
+The known issues kept the move of once in 200 after this fix, with no test. It has not shown since: in none of 1,000 idle runs of 10 s, nor in 360 runs of 20 s under load.
+Half of each were throttled, and half failed in every way that the simulator has. `TestABucketThatFailsMostRequestsOfAllMovesNothing` now holds that.
+
 To drop the race altogether was not built. Against a bucket that hangs, a trial takes over a second longer.
 
 ## A long upload that hangs
@@ -128,5 +131,12 @@ A fault late in a long job takes five attempts to move the lead: two of the job,
 A fault that shows only when an upload to the job's folder is stored moves nothing, as in the last release. To see it, a follower would have to store an object there, which P3's check rightly takes for a write past the fence.
 
 A shared fault that begins between a follower's pass and the leader's match costs a term, if the leader was already behind. With the ailing machine changing every 20 s, that happened in one run of six.
-A second pass after the lost match would cure it, for about a second more in each handover. That was not built.
+Six of 30 later runs did so too. In each the machine changed after the follower's check began and before the leader's, and seconds lay between, since requests timed out and passes queued for their match.
+After the changes above it was one of 51, though none of them aims at it, so that may be luck. The test with three machines in turn therefore stays eased to one.
+
+| Cure, none of them built | What it would cost |
+|---|---|
+| A second pass after each lost match | A trial more in each handover, which on a slow bucket is already late. |
+| The same, only after a match that was lost by silence | Next to no time, since followers try again anyway. But the leader must know when a pass began, and a queued pass looks newer than it is. |
+| The leader checks itself first, and a loss counts only if that failed too | No time, but a fault that begins during that first check still costs a term. |
 

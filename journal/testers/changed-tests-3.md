@@ -21,6 +21,7 @@ Seeds 501 to 700 show no fault either, but for 533, where the model took a delet
 
 **The bound on refusals has almost no margin.** `ALiveUndoGivesTheHistoryWithoutTheMistake` demands two histories with an undo done for each with one refused.
 Its own seeds give 131 and 64, and gave 131 and 65 before. Seeds 501 to 700 give 131 and 66, and so miss it. The first figures were the same in each of two runs, though other counts varied by one.
+Every other seed has since begun with a mistake that only writes and elections follow, which gives 162 and 64.
 Nearly all refusals name later commands, and the model does not judge whether those really stand in the way. To undo all the mistakes after a refusal of one gained no history.
 
 ## Weaker
