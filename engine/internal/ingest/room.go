@@ -17,6 +17,9 @@ const (
 	placesPerCore = 2
 	// A write has its place for arrivalTime while its body arrives. So a slow client, or a length that is only announced, keeps nobody out.
 	arrivalTime = time.Second
+	// A writer that has held nothing for turnMemory cannot tell whether the cause of its bound, such as an outage, has passed.
+	// So for wakingTime after that, a write with no room waits for the outcomes of the first few, which may widen it.
+	wakingTime = 700 * time.Millisecond
 )
 
 var errNoRoom = model.Refuse(model.Overloaded, "this writer holds as many points as it can save in time")
@@ -33,6 +36,9 @@ type room struct {
 	outside outside
 	// shared is when it last had several senders.
 	shared time.Time
+	// It last gave a place back at left, and is waking until awake. Each outcome closes ended, and makes another.
+	left, awake time.Time
+	ended       chan struct{}
 	// These are the steps that are under way, oldest first.
 	arrivals, waits []*ticket
 	flushes         []*flushing
@@ -70,17 +76,19 @@ type ticket struct {
 	arrived, ended bool
 }
 
-func newRoom(cores model.Cores) *room { return &room{cores: cores, senders: map[sender]*share{}} }
+func newRoom(cores model.Cores) *room {
+	return &room{cores: cores, senders: map[sender]*share{}, ended: make(chan struct{})}
+}
 
 // admit returns a ticket that must be ended. It comes before the body, which costs a third as much to keep as to parse.
 func (r *room) admit(from sender, announced int64) (*ticket, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	t := &ticket{room: r, sender: from, waiting: time.Now()}
-	if err := r.seat(t.waiting, t, announced); err != nil {
+	t := &ticket{room: r, sender: from}
+	if err := r.seat(t, announced); err != nil {
 		return nil, err
 	}
-	r.arrivals = append(r.arrivals, t)
+	t.waiting, r.arrivals = time.Now(), append(r.arrivals, t)
 	return t, nil
 }
 
@@ -89,20 +97,27 @@ func (t *ticket) arrive(bytes int64) error {
 	r := t.room
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	now := time.Now()
 	r.arrivals = without(r.arrivals, t)
 	if t.ended || bytes != t.bytes {
 		r.unseat(t)
-		if err := r.seat(now, t, bytes); err != nil {
+		if err := r.seat(t, bytes); err != nil {
 			return err
 		}
 	}
-	t.stay, t.arrived = r.bound.begin(now, bytes), true
+	t.stay, t.arrived = r.bound.begin(time.Now(), bytes), true
 	return nil
 }
 
-func (r *room) seat(now time.Time, t *ticket, bytes int64) error {
-	inside, err := r.place(now, t.sender, bytes)
+// seat may give up the lock for a while.
+func (r *room) seat(t *ticket, bytes int64) error {
+	if now := time.Now(); r.bound.holds(now) && len(r.senders) == 0 && now.Sub(r.left) > turnMemory {
+		r.awake = now.Add(wakingTime)
+	}
+	inside, err := r.place(time.Now(), t.sender, bytes)
+	for until := r.awake; err != nil && time.Now().Before(until); {
+		r.awaitOutcome(until)
+		inside, err = r.place(time.Now(), t.sender, bytes)
+	}
 	if err != nil {
 		return err
 	}
@@ -118,11 +133,22 @@ func (r *room) seat(now time.Time, t *ticket, bytes int64) error {
 	return nil
 }
 
+func (r *room) awaitOutcome(until time.Time) {
+	ended := r.ended
+	r.mu.Unlock()
+	defer r.mu.Lock()
+	select {
+	case <-ended:
+	case <-time.After(time.Until(until)):
+	}
+}
+
 func (r *room) unseat(t *ticket) {
 	if t.ended {
 		return
 	}
 	r.charge(t, 0)
+	r.left = time.Now()
 	if t.ended = true; r.outside.ticket == t {
 		r.outside.ticket = nil
 	}
@@ -200,4 +226,6 @@ func (t *ticket) end(saved bool) {
 	} else {
 		r.arrivals = without(r.arrivals, t)
 	}
+	close(r.ended)
+	r.ended = make(chan struct{})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -19,7 +18,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tidewell-grid/keelson/internal/budget"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 	"github.com/tidewell-grid/keelson/txn"
@@ -304,11 +302,9 @@ func TestTheFirstBurstAfterAnOutageIsNotRefused(t *testing.T) {
 		sendBurst()
 		link.perSecond.Store(rate)
 		time.Sleep(10 * time.Second)
-		var failure error
 		if a := sendBurst(); a.saved.Load() != burst {
-			failure = errors.New(a.String())
+			t.Error(a)
 		}
-		known.Bug(t, failure)
 	})
 }
 
