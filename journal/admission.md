@@ -116,6 +116,10 @@ What is left on one core is the bodies that are read before any bound exists, an
 
 The memory's wait of 0.7 s stays. To let the room learn from it was weighed and not built: a flood's first half second would still need that limit, or its writes would wait until their clients had left.
 
+## A lane for floods
+
+The uploads of a flood go in order, a few at a time.
+
 ## What is left
 
 - A flood that meets a writer with no bound is taken for its first 4 s. At ten times what a narrow store takes, those 200 writes time out.

@@ -43,6 +43,7 @@ type tableObject struct {
 	gaps             []model.Span
 	// unsynced is set if its key is to be marked as model.Unsynced.
 	unsynced bool
+	weight   weight
 	model.Output
 }
 

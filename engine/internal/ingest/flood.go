@@ -1,23 +1,35 @@
 package ingest
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-// The room gives a light sender its place, but its files would still wait for a flood's, in their flush and on their way
-// to the store. So the writes of a flood are flushed apart, with few uploads at once, which take one turn together.
+// The room gives a light sender its place, but its files would still wait for a flood's: in their flush, on the link and
+// in the node's queue. So the writes of a flood are flushed apart. Its uploads keep to a lane, and take one turn together.
 
 const (
-	// A sender floods if it has floodWrites unanswered, and over a floodFraction of all such bytes, while it is being held up.
-	floodWrites, floodFraction = 4, 4
-	// A flood's pause is half the age of its oldest upload, up to floodPause. That keeps the link busy with two or three flushes.
-	floodPause = time.Second
+	// A sender is heavy if it has heavyWrites unanswered, and over a heavyFraction of all such bytes.
+	heavyWrites, heavyFraction = 4, 4
+	// It floods once the room has a bound, or one of its flushes has taken floodFlush.
+	floodFlush = 250 * time.Millisecond
 	// Another sender is expected back for so long.
 	companyMemory = 10 * time.Minute
 	// floodTurn is no folder's name.
 	floodTurn = "/flood"
 )
 
-// floods reports whether a write is to be kept out of the way of other senders. With none, that would only delay it.
-func (t *ticket) floods() bool {
+// weight is how much a write's sender asks of the writer. That of a flush is the most of its writes'.
+type weight int
+
+const (
+	light weight = iota
+	heavy
+	flooding
+)
+
+// weigh finds no flood on a writer with one sender, where nobody would gain by it.
+func (t *ticket) weigh() weight {
 	r, s := t.room, t.share
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -25,36 +37,29 @@ func (t *ticket) floods() bool {
 	if len(r.senders) > 1 {
 		r.shared = now
 	}
-	heavy := s.writes >= floodWrites && s.bytes > r.bound.held/floodFraction
-	if heavy && now.Sub(r.shared) < companyMemory && (r.bound.holds(now) || r.holdsUp(now, s)) {
+	isHeavy := s.writes >= heavyWrites && s.bytes > r.bound.held/heavyFraction
+	if isHeavy && now.Sub(r.shared) < companyMemory && (r.bound.holds(now) || r.holdsUp(now, s)) {
 		s.flooded = now
 	}
-	return now.Sub(s.flooded) < turnMemory
-}
-
-// holdsUp reports whether a sender has a write in a flush that has taken slowWait. One that was overtaken is slow by chance.
-func (r *room) holdsUp(now time.Time, s *share) bool {
-	for _, f := range r.flushes {
-		if now.Sub(f.began) < slowWait {
-			break
-		}
-		for _, t := range f.tickets {
-			if t.share == s && !f.overtaken {
-				return true
-			}
-		}
+	switch {
+	case now.Sub(s.flooded) < turnMemory:
+		return flooding
+	case isHeavy:
+		return heavy
 	}
-	return false
+	return light
 }
 
-// pauseOfFloods also reports whether any flood has a flush under way.
-func (r *room) pauseOfFloods() (pause time.Duration, flooding bool) {
+// holdsUp reports whether a sender has a write in a flush that has taken floodFlush. One that was overtaken is slow by chance.
+func (r *room) holdsUp(now time.Time, s *share) bool {
+	return slices.ContainsFunc(r.flushes, func(f *flushing) bool {
+		return now.Sub(f.began) >= floodFlush && !f.overtaken && slices.ContainsFunc(f.tickets, func(t *ticket) bool { return t.share == s })
+	})
+}
+
+// isFlooded reports whether a flood has a flush under way.
+func (r *room) isFlooded() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, f := range r.flushes {
-		if flooding = flooding || f.floods; f.floods && !f.encoded.IsZero() && !f.overtaken {
-			pause = max(pause, time.Since(f.encoded)/2)
-		}
-	}
-	return min(pause, floodPause), flooding
+	return slices.ContainsFunc(r.flushes, func(f *flushing) bool { return f.weight == flooding })
 }

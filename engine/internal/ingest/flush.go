@@ -20,7 +20,7 @@ type flusher struct {
 }
 
 func newFlusher(c host.Catalog, objects host.Uploader, r *room) *flusher {
-	return &flusher{uploader{catalog: c, objects: objects}, r}
+	return &flusher{uploader{catalog: c, objects: objects, lane: &r.lane}, r}
 }
 
 // flush gives each write its outcome.
@@ -61,12 +61,9 @@ func (f *flusher) build(ctx context.Context, draft txn.Draft, writes []write) (c
 	f.room.noteEncoded(timed, objects)
 	unsynced := f.skipsArchive(writes)
 	for i := range objects {
-		objects[i].unsynced = unsynced
+		objects[i].unsynced, objects[i].weight = unsynced, timed.weight
 	}
 	assign(uploads, writes)
-	if timed.floods {
-		ctx = model.WithTurn(ctx, floodTurn)
-	}
 	if leftOut := f.sendAll(ctx, objects, uploads, writes); len(leftOut) > 0 {
 		return change, txn.LeftOut(leftOut)
 	}

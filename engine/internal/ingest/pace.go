@@ -61,7 +61,7 @@ func (s *sharing) enter(now time.Time, w write) (kind int) {
 		shared = shared || now.Sub(slot.last) < sharedMemory
 	}
 	switch {
-	case w.floods:
+	case w.weight == flooding:
 		return flood
 	case !shared:
 		return lone

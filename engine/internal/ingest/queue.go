@@ -48,11 +48,9 @@ type flushQueue struct {
 type gathering struct {
 	kind    int
 	pausing bool
-	// limit is how many bytes end its pause.
-	limit  int64
-	writes []write
-	bytes  int
-	tables map[string]bool
+	writes  []write
+	bytes   int
+	tables  map[string]bool
 	// oldest is when the first of the writes came.
 	oldest time.Time
 }
@@ -112,7 +110,7 @@ func (q *flushQueue) add(w write) error {
 	}
 	if !g.pausing {
 		q.startAndPause(g)
-	} else if int64(g.bytes) >= min(g.limit, q.memory.Size()/flushFraction) {
+	} else if int64(g.bytes) >= min(flushBytes, q.memory.Size()/flushFraction) {
 		q.start(g)
 	}
 	return nil
@@ -152,8 +150,11 @@ func (q *flushQueue) fits(g *gathering, now time.Time, added int) bool {
 
 // uploadWait estimates how long the last of so many files of a flush would wait in the node's queue.
 func (q *flushQueue) uploadWait(g *gathering, files int) (wait time.Duration, throttled bool) {
+	if g.kind == flood {
+		return q.uploader.objects.UploadWait(q.uploader.lane.queued() + files)
+	}
 	wait, throttled = q.uploader.objects.UploadWait(files)
-	if _, flooding := q.room.pauseOfFloods(); flooding && g.kind != flood {
+	if q.room.isFlooded() {
 		ofFloods, _ := q.uploader.objects.UploadWait(0)
 		wait = min(wait, 2*(wait-ofFloods)) // A flood has only every second turn.
 	}
@@ -166,10 +167,6 @@ func (q *flushQueue) startAndPause(g *gathering) {
 		return
 	}
 	pause := paces[g.kind].after(len(g.tables))
-	if g.limit = flushBytes; g.kind == flood {
-		longer, _ := q.room.pauseOfFloods()
-		pause, g.limit = max(pause, longer), flushBytes*int64(max(1, longer/paces[flood].least))
-	}
 	if wait, throttled := q.uploadWait(g, len(g.tables)); throttled {
 		pause = max(pause, min(wait, throttledPause))
 	}

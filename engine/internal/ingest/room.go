@@ -27,6 +27,7 @@ var errNoRoom = model.Refuse(model.Overloaded, "this writer holds as many points
 // room holds a writer's unanswered writes within a bound, and shares that among their senders.
 type room struct {
 	cores model.Cores
+	lane  lane
 
 	mu    sync.Mutex
 	bound bound

@@ -24,7 +24,7 @@ func (r *room) noteSlowSteps(now time.Time) {
 	for _, f := range r.flushes {
 		if took := now.Sub(f.began); took < slowFlush {
 			break
-		} else if took >= r.bound.patience(now) {
+		} else if took >= r.bound.patience(now) || !f.overtaken && r.lane.isBackedUp(now) {
 			r.overdue(now, f)
 		}
 	}
@@ -93,11 +93,10 @@ func (t *ticket) timeWait() (end func()) {
 // flushing is one attempt to encode and upload some writes.
 type flushing struct {
 	tickets []*ticket
-	floods  bool
+	weight  weight
 	began   time.Time
 	// stored is the size of its files, once they have been encoded.
-	stored  int
-	encoded time.Time
+	stored int
 	// overtaken is set once a later flush that is as large has taken under half its time. No queue or narrow link does that.
 	overtaken, overdue bool
 }
@@ -106,8 +105,9 @@ type flushing struct {
 func (r *room) timeFlush(writes []write) *flushing {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	f := &flushing{began: time.Now(), floods: slices.ContainsFunc(writes, func(w write) bool { return w.floods })}
+	f := &flushing{began: time.Now()}
 	for _, w := range writes {
+		f.weight = max(f.weight, w.weight)
 		if w.ticket != nil {
 			f.tickets = append(f.tickets, w.ticket)
 		}
@@ -119,7 +119,6 @@ func (r *room) timeFlush(writes []write) *flushing {
 func (r *room) noteEncoded(f *flushing, objects []tableObject) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	f.encoded = time.Now()
 	for _, object := range objects {
 		f.stored += len(object.Body)
 	}
@@ -161,8 +160,9 @@ func (r *room) overdue(now time.Time, f *flushing) {
 		r.moveOutside(largest)
 	}
 	// Uploads share a link equally, so a large flush would wait behind ever new small ones. It now counts twice.
+	// Those of a flood go in order.
 	for _, t := range f.tickets {
-		if !t.ended && t != r.outside.ticket {
+		if !t.ended && t != r.outside.ticket && f.weight != flooding {
 			r.charge(t, 2*t.bytes)
 		}
 	}

@@ -52,6 +52,7 @@ type uploader struct {
 	catalog host.Catalog
 	objects host.Uploader
 	rounds  rounds
+	lane    *lane
 	// unsent counts the files that have been encoded, and have yet to enter that queue.
 	unsent atomic.Int64
 	// flushes counts those that have got this far.
@@ -115,10 +116,21 @@ func (u *uploader) send(ctx context.Context, object tableObject) sent {
 	if object.unsynced {
 		file.Key = model.Unsynced{Table: file.Table, Span: file.Span}.Mark(file.Key)
 	}
-	began := time.Now()
-	err := u.objects.Upload(ctx, file.Key, object.Body)
-	if err == nil {
-		u.rounds.last.Store(int64(time.Since(began)))
+	if object.weight == flooding {
+		return sent{object, file, u.lane.pass(ctx, len(object.Body), func() error { return u.put(model.WithTurn(ctx, floodTurn), file.Key, object) })}
 	}
-	return sent{object, file, err}
+	return sent{object, file, u.put(ctx, file.Key, object)}
+}
+
+func (u *uploader) put(ctx context.Context, key string, object tableObject) error {
+	began := time.Now()
+	if err := u.objects.Upload(ctx, key, object.Body); err != nil {
+		return err
+	}
+	took := time.Since(began)
+	u.rounds.last.Store(int64(took))
+	if object.weight == light {
+		u.lane.noteLight(took)
+	}
+	return nil
 }

@@ -15,7 +15,7 @@ type write struct {
 	origin origin
 	bytes  int
 	noSync bool
-	floods bool
+	weight weight
 	// ticket is nil for a write that has passed no door.
 	ticket *ticket
 	// uploads is the flusher's until the write has its outcome.
