@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -13,8 +14,11 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/tidewell-grid/keelson"
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -225,4 +229,30 @@ func TestAnUndoBringsBackTheDetailsThatWereForgotten(t *testing.T) {
 	c.expire("m", hour(50), hour(6))
 	c.expire("m_1h", hour(50), hour(6))
 	c.answers("SELECT integral(v) FROM m", "m [0 40]")
+}
+
+// An integral's steps depend on their neighbours, so it is divided only by series.
+func TestASmallNodeExportsALongIntegralOfOneSeriesWhosePointsHaveExpired(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	const steps = 200_000
+	c := startClusterWith(t, keelson.Config{Role: model.Reader, Memory: 256 << 20})
+	var lines []string
+	for step := range steps + 1 {
+		lines = append(lines, fmt.Sprintf("m kw=2 %d", detailedStart.UnixMilli()+int64(step)*1000))
+	}
+	c.write(lines...)
+	end := detailedStart.Add(steps * time.Second)
+	check(t, c.setDetails("m", "m_1s", time.Second, &api.Details{Integral: []string{"kw"}}, nil))
+	c.awaitWhole("m_1s", end.Add(time.Second))
+	c.expire("m", end.Add(time.Hour), end)
+	r := c.askAs(api.Parquet, fmt.Sprintf("SELECT integral(kw) FROM m WHERE time >= %dms AND time < %dms GROUP BY time(1s)", detailedStart.UnixMilli(), end.UnixMilli()))
+	if r.status != http.StatusOK && r.status != http.StatusTooManyRequests {
+		t.Fatalf("it got %d %.200s", r.status, r.body)
+	}
+	var wrong error
+	if _, rows, err := readTable(api.Parquet, r.body); err != nil || len(rows) != steps {
+		wrong = fmt.Errorf("it has %d rows: %.200s", len(rows), r.body)
+	}
+	known.Bug(t, wrong)
 }

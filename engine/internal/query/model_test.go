@@ -14,6 +14,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -73,6 +74,9 @@ func drawPanel(t *rapid.T) (p panel) {
 	p.Tags = rapid.SampledFrom([]map[string][]string{nil, {"a": {"x"}}, {"a": {"x", "z"}}}).Draw(t, "tags")
 	if unwanted := rapid.SampledFrom([]string{"", "x", "y"}).Draw(t, "unwanted"); unwanted != "" {
 		p.MatchKey, p.Match = unwanted, func(_ context.Context, s points.Series) bool { return s.Tag("b") != unwanted }
+		if unwanted == "x" {
+			p.TagTests = []reading.TagTest{{Name: "b", Accepts: func(_ context.Context, value string) bool { return value != unwanted }}}
+		}
 	}
 	p.GroupBy = rapid.SampledFrom([][]string{nil, {"a"}, {"b", "a"}}).Draw(t, "group by")
 	p.Step.Every = time.Second * rapid.SampledFrom([]time.Duration{0, 20, 4, 3}).Draw(t, "every")
@@ -101,7 +105,7 @@ func (w *twin) editPanel(t *rapid.T) {
 	p, other := &w.panels[0], drawPanel(t)
 	rapid.SampledFrom([]func(){
 		func() { p.Span = other.Span }, func() { p.Fields = other.Fields }, func() { p.Tags = other.Tags },
-		func() { p.Match, p.MatchKey = other.Match, other.MatchKey }, func() { p.Filter = other.Filter },
+		func() { p.Match, p.MatchKey, p.TagTests = other.Match, other.MatchKey, other.TagTests }, func() { p.Filter = other.Filter },
 		func() { p.GroupBy = other.GroupBy }, func() { p.Step = other.Step }, func() { p.Needs = other.Needs },
 	}).Draw(t, "edit")()
 }
