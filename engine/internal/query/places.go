@@ -18,7 +18,7 @@ const (
 	maxWaiting = 4096
 	// A line that has stood for longestLine is no stall but an overload, in which it only makes every answer late. The node
 	// then lets no more in than half of its places hold, until it has refused none for calmAfter.
-	longestLine, calmAfter = 2 * time.Second, time.Second
+	longestLine, calmAfter = 2 * time.Second, 5 * time.Second
 )
 
 var errLongLine = model.Refuse(model.Overloaded, "this node has more queries than it can answer in time")

@@ -90,7 +90,7 @@ func TestPastItsCapacityANodeSoonAnswersWithNoLineAndRecoversOnceThatEnds(t *tes
 		}
 		offer(capacity*3/2, 4)
 		answered, late, _ := offer(capacity*3/2, 10)
-		offer(capacity/2, 2)
+		offer(capacity/2, 6)
 		_, _, refused := offer(capacity*3/2, 1)
 		if all.Wait(); answered.Load() < capacity*10*99/100 || late.Load() > 0 || refused.Load() > 0 {
 			t.Errorf("it answered %d, of which %d were late, and then refused %d of a burst", answered.Load(), late.Load(), refused.Load())

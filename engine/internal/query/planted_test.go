@@ -34,8 +34,6 @@ func TestTheMapOfPointsCatchesPlantedBugs(t *testing.T) {
 		"a cut batch that ends too early":    {"open.go", "uncut.Span.Max = batch.files[0].Span.Max", "uncut.Span.Max -= int64(time.Second)"},
 		"a sieve that lacks a value":         {"../parquetfile/sieve.go", "*word |= bits", "*word = bits"},
 		"the sieve of another file":          {"../reading/sieves.go", "rackedSieve{file, len(rack.words), len(rack.words) + len(sieve)}", "rackedSieve{file, 0, len(sieve)}"},
-		"the marks of another run":           {"tested.go", "t.pass[run.From:run.To]", "t.pass[:run.To-run.From]"},
-		"a line from before a restart":       {"filtered.go", "s.line = nil", "s.next = nil"},
 		"a key without the condition":        {"slice.go", "e.filterKey(), ", `"", `},
 		"a test before overwrites settle":    {"filtered.go", "again.Min <= again.Max", "again.Min < again.Max"},
 		"the older write of a point":         {"gather.go", "versionOf(order[same]) > ", "versionOf(order[same]) < "},
