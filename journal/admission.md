@@ -112,20 +112,62 @@ The benchmark had only ever offered twice what fits. At ten times, on an idle ma
 | Every refused body was read to its end, outside any budget | The profile had 21 to 29% there, and 5 to 6% in parsing. | That reading has a ration of 64 MiB a second for each core. Past it the connection is closed after the answer. | 24% saved in a run of 20 s, with 2% of the profile there |
 | The line for memory was one queue | At twice what fits in 512 MiB, a sender of a twentieth had 94 of its 175 posts refused. | Each sender has one write in that line. This needs the early place. | In simulated time it has 20 of 20 saved, in place of 11. |
 
-What is left on one core is the bodies that are read before any bound exists, and a new connection for each refusal. [The manual](../docs/performance.md#overload) has the figures.
+### What a refusal costs
+
+That build still saved only 24 to 26%, and the cost of the bodies was blamed. **That guess was mostly wrong.** In a run on four cores that saved nothing, the writer's core was idle for half of the time.
+The benchmark made each post's text anew for each attempt, 1.2 MB at 1,100 a second, and its own cores were full. Its senders now keep their posts as agents do, have send buffers of 128 KiB, and report how far behind they ran.
+With that change alone, and none in the product, the same command saved 44%. It is a correction of the measurement, and no gain.
+
+The writer's core was then full. At 1,400 refusals a second about a third of it went to them, which is 0.2 ms each, where a post that is saved takes 7 ms. Each needs a new connection, and nearly half of that cost is the kernel's.
+To save 90% at ten times, a refusal could cost only 0.08 ms.
+
+| Option | Outcome |
+|---|---|
+| Read no refused body once the ration is overdrawn | **Kept.** That reading was 4% of the profile, and spared under a tenth of the senders a new connection. Its gain was not timed by itself. |
+| Accept connections in batches, every 25 ms | Built, and no gain: 45% beside 48%, in one run each on a busy machine. |
+| Leave connections in the kernel's backlog, so that TCP pushes back | Reasoned: senders that keep their rate would wait there until they time out, and so would a light sender and the probes. |
+| Answer 429 from the listener, before the HTTP server | Reasoned: that cannot be done under TLS, where the handshake costs more than all of the rest. |
+| Drop refused bodies in the kernel, and keep the connection | Reasoned: again not under TLS, and on a real network 2.5 GB a second would still have to arrive. |
+
+So **the target is missed at ten times on cores**, for senders that never slow down. [The manual](../docs/performance.md#overload) has the figures.
 
 The memory's wait of 0.7 s stays. To let the room learn from it was weighed and not built: a flood's first half second would still need that limit, or its writes would wait until their clients had left.
 
 ## A lane for floods
 
-The uploads of a flood go in order, a few at a time.
+A light sender had its place in the room, but shared the flood's flushes, its link and the node's queue. Its p99 rose from 0.2 s to over 4. A flood's writes are now gathered apart, and all of its tables take one turn in that queue.
+That cures a store that limits requests. On a link it is not enough, since the flood's 2 s of uploads all run at once, and each gets as much as the light one.
+
+These are single runs at twice what a link of 3 MB/s takes. The first two rows had three writers and 75 s on a crowded host, and the others one writer and 40 s.
+
+| Design | Saved, of what fits | Timed out | The light sender, ms |
+|---|---|---|---|
+| Before | 84% (at ten times; at twice, the search for what fits went wrong) | 268 | Median 1,415, p99 4,348 |
+| Fewer and larger flushes: pause for half the age of the oldest upload (`75b5e108`) | 72% | 654 | Median 226, p99 602 |
+| The same, with one writer | 69% | 571 | |
+| A lane for the uploads, which widens with each that is quick | 79% | 463 | Its flush took 80 to 400 |
+| Small files do not widen it, a backed-up lane begins the bound at 2 s, and a flood's overdue flush is not charged twice | 95% | 12 | Its flush took about 90 after the first 7 s, and 50 in calm |
+
+The pauses passed their test in simulated time and were committed. A trace of real processes then showed the link idle through each pause, while the room was full. The three changes of the last row were not run apart.
+
+A lane can also hold back what the store would have taken. Each of these was found in simulated time, and has a test.
+
+| Store | What the lane did | Change |
+|---|---|---|
+| It limits each request, so large uploads are slow however few run | 241 of 750 writes were saved. | The lane narrows only while light uploads are a quarter slower than in calm. |
+| It turns slow for all, to 1 to 3 s | 166 of 600 were refused. | The lane opens if an upload takes 1 s and no light one has ended beside it. |
+| It turns slow for all, to 0.6 to 0.9 s | 28 of 360 were refused, now and then. | A queue at the lane begins a bound only if a light upload was quick meanwhile. |
+| It turns slow by chance, to 0.1 to 3 s | Up to 160 of 600 were refused, with 9 of 30 seeds. | **Open,** though rarer now. To open the lane sooner made it 3 of 30, but let a flood's whole onset onto a narrow link. |
+
+## The first burst after an outage
+
+An outage looks like a narrow store, and leaves the room at its least. Only a write that is saved tells them apart, so a burst that came at once had 59 of 60 writes refused.
+To lift the bound after a quiet time would let a backlog into a narrow store again. Now the burst waits for the outcomes of its first writes, for 0.7 s at most, and all 60 are saved.
 
 ## What is left
 
-- A flood that meets a writer with no bound is taken for its first 4 s. At ten times what a narrow store takes, those 200 writes time out.
-- Senders share the room and the cores, but not a link to the store. So a flood on a narrow one still slows the others.
-- The check of files is a second rule, and memory has a wait of its own.
+- A flood that meets a writer with no bound is taken for its first 4 s, or 2 s beside a light sender. At ten times what a narrow store takes, those 200 writes time out.
+- A flood's first 0.25 s of flushes do not keep to the lane. At ten times that is seconds of the link, and slows the others for as long.
+- The check of files is a second rule, and memory has a wait of its own. The package has grown, where it was meant to shrink.
 - Ingest does not give way to a fold that lags.
 - A store on which every upload takes over 4 s, however small, keeps the room at its least: 64 KiB and one large write.
-- An outage looks like a narrow store. So the first burst after one of over 4 s is refused in part: 20 of 100 writes in one run, and none of the next burst.
-  In both, nothing is confirmed and the small requests fail too. To lift the bound once a write is quick would let the backlog into a narrow store again, where a lone write is quick too.
