@@ -53,8 +53,8 @@ type undone struct {
 	// attempt tells apart the failures that each deserve a prompt trial.
 	attempt   string
 	rehearsed bool
-	// throttledOnce is set if its only failure was that the store refused too many requests.
-	throttledOnce bool
+	// canWait is set if it has failed only once, by throttling, and no user waits for it.
+	canWait bool
 }
 
 func undoneJob(job *logpb.Job) undone {
@@ -93,7 +93,7 @@ func undoneWork(view *state.View) (found []undone) {
 	setbacks := slices.SortedStableFunc(failures(view), func(a, b *logpb.Setback) int { return cmp.Compare(b.Job.Index, a.Job.Index) })
 	for _, setback := range setbacks {
 		u := undoneJob(setback.Job)
-		u.throttledOnce = setback.Attempts == 1 && strings.HasSuffix(setback.Failure, bucket.ErrThrottled.Error())
+		u.canWait = throttledOnce(setback) && u.job.Kind != jobs.Rollup && u.job.Kind != jobs.Delete
 		found = append(found, u)
 	}
 	for t := range view.Jobs().Tables() {
@@ -115,6 +115,10 @@ func undoneWork(view *state.View) (found []undone) {
 		found = slices.Insert(found, 0, undone{name: aSilentUpload})
 	}
 	return found
+}
+
+func throttledOnce(s *logpb.Setback) bool {
+	return s.Attempts == 1 && strings.HasSuffix(s.Failure, bucket.ErrThrottled.Error())
 }
 
 // executorKeepsFailing leaves out a job that is still open. That has only stalled, and may be waiting for a slow store.
@@ -161,7 +165,7 @@ func (w *Runner) Trial(ctx context.Context, chores lead.Chores) (lead.Pass, erro
 	for _, u := range work {
 		// The latest of each kind on each table stands for the others. A store that turns this writer away too may
 		// well let the leader's next attempt through, which is under way in a moment and costs far less than a trial.
-		if seen[u.name] || u.throttledOnce && chores.Troubled {
+		if seen[u.name] || u.canWait && chores.Troubled {
 			continue
 		}
 		seen[u.name] = true

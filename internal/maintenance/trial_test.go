@@ -608,10 +608,9 @@ func TestALeaderThatCannotMaintainGivesWayOnASlowBucket(t *testing.T) {
 }
 
 // The leader's next attempt costs a few requests, and each follower's trial on such a store over a hundred.
-func TestAThrottledFollowerWaitsForTheLeadersSecondAttempt(t *testing.T) {
+func TestAThrottledFollowerWaitsForTheLeadersSecondAttemptAtACheckpoint(t *testing.T) {
 	scenario(t, func(c *cluster) {
-		c.dueWindow()
-		c.elect(on("range data", failWith(bucket.ErrThrottled)))
+		c.elect(onWrite(jobs.CheckpointPrefix, failWith(bucket.ErrThrottled)))
 		failed := func(times uint32) func() bool {
 			return func() bool { return len(c.setbacks()) > 0 && c.setbacks()[0].Attempts == times }
 		}
@@ -621,7 +620,7 @@ func TestAThrottledFollowerWaitsForTheLeadersSecondAttempt(t *testing.T) {
 				_, err := follower.runner.Trial(c.ctx, lead.Chores{Troubled: troubled})
 				c.check(err)
 			}
-			return len(follower.answers("range data")) > 0
+			return len(follower.answers("swap "+jobs.CheckpointPrefix)) > 0
 		}
 		c.until("the first failure", time.Minute, failed(1))
 		c.equal("a sound follower and a troubled one try", []bool{tries("sound", false), tries("troubled", true)}, []bool{true, false})
