@@ -31,6 +31,9 @@ func TestARowGroupThatIsTestedAtOnceGivesWhatItsRunsDo(t *testing.T) {
 		var lines strings.Builder
 		start := int64(flush % 8 * 5)
 		for i := range int64(20 * 5) {
+			if flush >= 8 && i%20 >= 10 { // It overwrites only half of the series.
+				continue
+			}
 			fmt.Fprintf(&lines, "m,site=s%d,device=d%d f=%d,g=%d %d\n", i%4, i%20, random.IntN(100), random.IntN(10), (start+i/20)*second)
 		}
 		n.MustLoad(t, lines.String())
