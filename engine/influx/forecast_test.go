@@ -74,8 +74,8 @@ func TestASlowPatternStopsWithItsClient(t *testing.T) {
 	c.write(lines...)
 	c.answers("SELECT count(s) FROM m", "m [0 10000]")
 	slow := strings.Repeat("(?:.?){1000}", 100) + "x" // It would take hours.
-	for name, function := range map[string]string{"k": "keepMatches", "s": "rowByRow"} {
-		c.abandon("SELECT s FROM m WHERE "+name+" =~ /"+slow+"/", function, func() {})
+	for start, function := range map[string]string{"k": "patternTests", "k = '' OR k": "keepMatches", "s": "rowByRow"} {
+		c.abandon("SELECT s FROM m WHERE "+start+" =~ /"+slow+"/", function, func() {})
 		awaitEndOf(t, function)
 	}
 }
