@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -236,4 +237,16 @@ func TestAMirrorRefusesAPlaceThatIsNotItsOwn(t *testing.T) {
 	c.try("standby", "add", "north", "s3://second/a").expect(t, 1, "--yes")
 	c.try("standby", "add", "../north", "s3://second/a", "--yes").expect(t, 1, "letters, digits")
 	c.write("wind", newYear)
+}
+
+func TestWritersThatComeBeforeTheMirrorLeaveTheStandbyToIt(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1, BucketFlags: []string{"--create", "keelson,second"}})
+	c.write("wind", newYear)
+	second := c.Store
+	second.Name = "second"
+	c.try("standby", "add", "north", second.Location(), "--yes").expect(t, 0)
+	start(t, local.Config{Writers: 1, Store: &second})
+	copied := c.try("mirror", "--bucket", c.Store.Location(), "--to", second.Location(), "--s3-endpoint", c.Store.URL, "--once")
+	known.Bug(t, copied.is(0, "with 1 file"))
 }

@@ -81,6 +81,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 ## The bucket and recovery
 
 - [A standby in a second region](second-region.md): How does a cluster outlast its bucket?
+- [The standby's lag](standby-lag.md): What lies between a confirmed write and the second region?
 - [The local bucket and the S3 client](local-bucket.md): Why does Keelson have its own S3 server?
 - [Is the store fit?](store-check.md): How is a store with racy conditions caught?
 - [Whose object is it?](ownership.md): Why does the sweep keep to the cluster's folder?

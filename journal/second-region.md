@@ -35,7 +35,7 @@ The lag was 1.7 to 2.1 s, and 3.8 to 5.2 at p99, where the aims are 0.7 and 2. A
 | **A scout, which hands a read to the loop only once its objects are copied** | Chosen. The loop's rules are as they were. It gave 0.95 to 1.05 s, and 2.4 to 4.4 at p99, on a host that withheld up to a fifth of the cores. |
 
 **That still misses both aims.** By reckoning, a read of the far archive takes 0.25 s, the slowest copy before a write 0.5, and the standby's segment 0.15. The p99 is probably the output of a merge, since the standby takes changes only in order.
-A second request for each slow copy would shorten the middle term, and cost up to half as many requests again. To copy a merge's output before it lands needs a look at each reserved key. Neither was tried.
+A second request for each slow copy would shorten the middle term, and cost up to half as many requests again. To copy a merge's output before it lands needs a look at each reserved key. Neither was tried then. [A later page](standby-lag.md) has what followed.
 
 A trace of a promotion's calls showed 7.3 s from the fence to the new claim. The check of the store took 1.6 s of that, and now comes before the fence. Catching up took 2.2 s, partly since the mirror's own segments were read four at a time, and they are now read ever wider.
 The pause was then 8.9 and 9.1 s, and 18.5 s in the run that lost the most cores, against 9.6 to 10.3 on a quiet host before. So the gain is not shown cleanly. The restore's four readings of the bucket's records take 1.7 s more, and the new writers about 3 s to form.
