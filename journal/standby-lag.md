@@ -39,6 +39,9 @@ Forty more small reads a second cost about $40 a month at list prices from memor
 
 To copy an object before its segment is seen would save the first call, and nothing more. It needs a listing of every table's folder, which takes longer than that call. It was not built.
 
+At the full load the chosen design then gave medians of 0.61 to 0.66 s in six runs. The old build was not run again beside it, and its figures came from a busier host, so only the model shows the gain cleanly.
+The worst write took 1.0, 1.1, 1.2, 1.5, 1.8 and 2.3 s, so **one run still misses the aim for p99**. That was not traced. The model has no such tail, which points to the large outputs of merges and rollups: the standby waits for each, and they come together.
+
 ## The mirror that stayed behind
 
 A tester saw the standby [20 to 30 s behind](testers/promises.md) in two runs, after its mirror had been killed.
@@ -56,8 +59,8 @@ A trace showed that the writers need 5 s to run into a stopper 32 keys ahead, at
 With no mirror running it had to copy those objects then too. It now goes on copying. In a test on a virtual clock, the standby had lacked 38 of 90 objects when writes stopped, and now lacks at most 10.
 On three cores, at a twentieth of the load, the pause went from 7.1 to 5.7 s, in one run each.
 
-Of what stays, 3 s are the fence of the standby and the restore's calls, which run one after another, and 2.5 s the new writers' forming. Two of the restore's four readings of the bucket look for writers, which a standby cannot have.
-To leave them out would save about 0.7 s. They stay, since they also guard against a second promotion.
+Of what stays in that trace, 3 s are the fence of the standby and the restore's calls, which run one after another, and 2.5 s the new writers' forming. Two of the restore's four readings of the bucket look for writers, which a standby cannot have.
+To leave them out would save about 0.7 s. They stay, since the pause at the full load was 8.1 to 9.5 s, and they also narrow the race with a second promotion.
 
 ## The first copy
 
