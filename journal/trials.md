@@ -113,7 +113,7 @@ A job that fails after 1.2 s cost the leader its term after 22.7 s, and now does
 
 Traces showed two causes.
 
-- At three refusals in ten, a checkpoint fails by chance now and then. Its next attempt lands a quarter of a second later, but each follower had by then sent 150 requests. A follower whose own calls fail now waits for that attempt.
+- At three refusals in ten, a checkpoint fails by chance now and then. Its next attempt lands a quarter of a second later, but each follower had by then sent 150 requests. A follower whose own calls fail now waits for that attempt, unless the job is a rollup or a delete. So those can still cause such a burst.
 - At seven in ten, the leader is often cut off for 1.5 s, and a follower that has not yet seen enough failures tries the gate. Each kind of request went on until its own failures led by seven, in ever wider rounds.
   The lead is now counted over all kinds too, and a round grows only by the lead of the successes. Such a trial takes 19 requests in the mean, and took 36.
 
@@ -123,6 +123,38 @@ Traces showed two causes.
 | Both changes | 100 | 1.85 | 2.22 | 0 |
 
 To have the leader check itself before any follower does was not built. It would delay every handover, and the job's own next attempt is a better check that costs nothing.
+
+## A throttled leader of throttled writers
+
+In a bare majority the leader is refused nine requests in ten, and its follower three. The table gives a rollup's longest wait in the same 300 new seeds. Each change draws other runs, so the counts of late seeds differ by little more than chance.
+
+| Build | Median | p90 | Over 10 s |
+|---|---|---|---|
+| Before the changes above | 4.2 s | 5.9 s | 1, and 1 of 100 other seeds, which took 18 s |
+| Every job that was throttled once waits for its second attempt | 4.3 s | 6.8 s | 6, and none of 200 others |
+| That, and a throttled upload goes on at fresh keys | 4.1 s | 6.6 s | 5 |
+| Both, with the wait bounded to 1.5 s | 4.2 s | 6.7 s | 6 |
+| **Kept:** no rollup or delete waits | 4.0 s | 6.1 s | 5 |
+| That, and a follower with a pass is a candidate though it calls itself outnumbered | 3.8 s | 5.9 s | 3 |
+
+The last was not kept, since a follower that really lacks a majority could then be handed the lead. The traces show four causes, and none is fixed.
+
+- After a prompt handover, the new leader's own uploads and seals are refused for 5 s or more.
+- The follower's own calls fail for seconds, so it is no candidate while the leader has no bucket to lend it.
+- The leader lands or passes just often enough not to count as behind for some seconds.
+- A match against a poor pass takes several rounds, or is won by luck.
+
+`TestALeaderThatIsThrottledMoreThanTheOthersGivesWayInTime` plays 27 seeds with its reruns, so any change of timing has a chance of about one in four to fail it.
+
+## New lasting seeds
+
+| Build | Seeds | Failures |
+|---|---|---|
+| Before the changes above | 300 | 2, both with a leader whose executor failed slowly |
+| After them | 350 | 3 |
+
+One of the three was a fault of the simulator's own check, and is fixed. The others are open. Seed 882000816 waited 10.3 s behind a throttled leader whose executor also failed, among writers on a slow bucket.
+Seed 882001064 waited 13.9 s where 13 are allowed: a starved leader gave way to a writer with a troubled bucket, whose upload stalled on a store that lets no writes overlap. Neither was traced further.
 
 ## What is left
 

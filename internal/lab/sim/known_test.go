@@ -83,6 +83,23 @@ func TestARollupIsNotLateBehindAFaultyLeaderOnASlowBucket(t *testing.T) {
 	known.Bug(t, overdue("on a bucket that throttles too, a rollup was due", throttled...))
 }
 
+// About one seed in a hundred is late, for several reasons, so the search begins at one that has been.
+func TestARollupIsNeverLateBehindAThrottledLeaderOfThrottledWriters(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	const firstSeed = 75240
+	var gap time.Duration
+	for seed := uint64(firstSeed); seed < firstSeed+1500 && gap <= leadWithin; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			gap = rollupGapBehind(t, seed, func(n *Node) { n.BucketThrottle = 0.3 }, func(n *Node) { n.BucketThrottle = 0.9 })
+		})
+	}
+	if gap > 2*leadWithin {
+		t.Errorf("a rollup was due for %v", gap)
+	}
+	known.Bug(t, overdue("a rollup was due", gap))
+}
+
 // The followers' links are full too, which probably hides that they are quicker. Only some seeds are late.
 func TestALeaderWithANarrowUplinkGivesWayInTimeOnAFullLink(t *testing.T) {
 	need.Long(t)
