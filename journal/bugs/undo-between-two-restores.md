@@ -17,7 +17,7 @@ With the first fix, 35 of its first 200 seeds failed. Some showed faults that no
 - An undo in one history did not count for the delete's repeat in another, which a restore then made final.
 
 **The fix.** The last word on a delete counts. A restore whose source obeys an undone delete records that as `revived` in its report. The next restore, or promotion, sees what became of each: it is still open, the epoch has an undo of it, or else it is final.
-It is then `overruled`, which every later report passes on, with all that a repeat needs. Every list knows a delete by its first index.
+It is then `overruled`, which every later report passes on, with all that a repeat needs. Every list knows a delete by its first index. With that, 3,000 seeds have passed.
 
 | Other option | Against |
 |---|---|
