@@ -139,6 +139,8 @@ func (f *fold) step(ctx context.Context) (more bool, err error) {
 	}
 	if !plan.AwaitsMerges(view, f.task) || f.trail.hasWaitedSince(view.Clock().Present().Add(-plan.MergePatience)) {
 		f.trail.losePatience()
+	} else {
+		f.trail.releaseBefore(view.Clock().Present().Add(-plan.Patience(view, f.task)))
 	}
 	ready := f.trail.takeReady()
 	rested, outdated := !awaits && !began.Before(f.rested), f.updatedFor != f.changed

@@ -41,7 +41,7 @@ func TestAFoldReadsMergedFilesUntilItsWindowIsNearlyDue(t *testing.T) {
 		c.equal("reads, which are of the merges", reads(), 10)
 		c.feed(14 * time.Second)
 		sleepUntil(2*time.Minute - time.Millisecond)
-		c.equal("reads, with the last flushes", reads(), 10+19+1) // Unlike the engine, the toy also reads the merge of some of those.
+		c.equal("reads, with the last flushes", reads(), 11+9)
 		if took := c.await("sums", 119); took > bucketTrip+2*logTrip {
 			t.Errorf("it landed after %v", took)
 		}
@@ -55,5 +55,22 @@ func TestAFoldStopsWaitingForMergesThatDoNotCome(t *testing.T) {
 		c.equal("reads", reads(), 22)
 		c.feed(time.Second)
 		c.equal("reads, a second later", reads(), 23)
+	})
+}
+
+func TestAFoldCatchesUpWithItsFlushesEvenly(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		const mostInASecond = 5
+		reads := c.patientFold()
+		c.compactor("compactor", using(eachTenSeconds{}))
+		most := 0
+		for range 119 {
+			before := reads()
+			c.feed(time.Second)
+			most = max(most, reads()-before)
+		}
+		if most > mostInASecond {
+			c.t.Errorf("it read the flushes of %d seconds in one", most)
+		}
 	})
 }

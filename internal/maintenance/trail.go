@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -50,6 +51,11 @@ func (t *trail) losePatience() {
 // hasWaitedSince reports whether a file is withheld that was made before a time.
 func (t *trail) hasWaitedSince(then time.Time) bool {
 	return slices.ContainsFunc(t.unread, func(f model.File) bool { return t.isWithheld(f) && f.ID.Timestamp().Before(then) })
+}
+
+// releaseBefore ends the withholding of the files that were made before a time.
+func (t *trail) releaseBefore(then time.Time) {
+	maps.DeleteFunc(t.withheld, func(id model.ID, _ bool) bool { return id.Timestamp().Before(then) })
 }
 
 // takeReady returns the unread files that are not withheld, and counts them as read.

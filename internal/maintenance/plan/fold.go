@@ -21,7 +21,7 @@ const (
 	// mostSettling is far less than the grace, so a file that is merged while it waits can still be read.
 	mostSettling = 30 * time.Second
 	// A fold waits for no merge from mergeSlack before its window is due.
-	mergeSlack = 14 * time.Second
+	mergeSlack = 4 * time.Second
 	// MergePatience is the longest that it leaves a file unread for that.
 	MergePatience = 20 * time.Second
 )
@@ -125,6 +125,13 @@ func AwaitsMerges(view *state.View, task model.RollupTask) bool {
 		return false
 	}
 	return spans.Plus(view.Clock().Wall, int64(mergeSlack)) < spans.Plus(task.Span.Max, own.Delay)
+}
+
+// Patience returns how long the fold of a window may leave a file unread. It shrinks as the window nears, so the fold
+// catches up at three times the pace of the writes, and not all at once.
+func Patience(view *state.View, task model.RollupTask) time.Duration {
+	due := spans.Plus(task.Span.Max, view.Jobs().Table(task.Into).Rollup.Delay)
+	return 2 * min(MergePatience/2, time.Duration(due-view.Clock().Wall)-mergeSlack)
 }
 
 // Settling reports whether the fold of a window should leave its files unread for now, because its source is a rollup
