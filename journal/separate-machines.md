@@ -193,3 +193,39 @@ One term was lost to silence a second after the writers started. None of 4,171,5
 
 1. Do seven writers hold 10 million points and series a second through the loss of the leader's zone? One machine of 32 cores holds 7 million with five writers, and has no cores left for more.
 2. What does a promotion lose when the link between the regions is a real one? On one machine that link is a proxy, which delays requests but has no congestion window and no dead connections.
+
+### Ten million
+
+The machines were as on [the page on performance](../docs/performance.md#ten-million-through-the-loss-of-a-zone), which has the figures of the last two runs. Each cut lasted 80 s.
+
+| Run | Bucket | Outcome |
+|---|---|---|
+| At ec08c803 | One machine | The rate held in calm, with the minute 4 to 8 s late, and one term lost to a host that withheld 40% of the leader's cores. Through the cut, minutes were 25, 27 and 60 s late. For 30 s after the zone's return, only two thirds of the rate was saved. |
+| At ec08c803 | Five machines | The rate held throughout. This is the page's first run. |
+| At 448279c2 | Five machines | The same, with the reader on a machine of its own. This is the page's second run. |
+
+I had guessed that one machine would do for the bucket, since only some writers fold now. **The cluster read seven times what it wrote:** 183 GB for 27 GB in seven minutes, or about 420 MB/s.
+Folds, merges and the checks of merges each read the points again. One machine's tunnel dropped 130,000 packets at that rate. A store with one limit for reads and uploads must allow for this.
+
+The second row's benchmark had not printed its totals 150 s after its last window, and I gave the machines back too soon to learn why. It was waiting either for its own checks, on a reader that shared its cores with three busy compactors,
+or for every writer to be ready. So the third run polled each writer's `/readyz`. All seven passed within 5 s of the zone's return, and the benchmark ended on time. A small cluster in two network namespaces did the same within 18 s.
+
+In the third run the first 20 s were slow: 1,896 attempts were refused while the writers' memory was new. Its few changes of the catalog did not go through the Go client, so those that were sent to the lost zone waited, and 87 were given up after 30 s.
+
+The minute at the cut is the miss. It took 8 and 11 s, against 2 to 3 s for the next one on the same four writers.
+At least one writer that folds ahead outlives any minority, but the logs do not show whether that one won the election. The four also took on the lost zone's points at that moment, and some posts were refused and came late.
+
+### A real link
+
+At 448279c2 the standby's last entry was of the second before the cut, or of that same second, in each of four cuts. The promotion lost the confirmed writes of 1.1 s, which is within what the proxy on one machine gives.
+The mirror caught up after each cut of 8 s, and logged nothing about it. The standby's own bucket was on the mirror's machine, and took 35 ms for a write.
+
+### The fleet's figures at 12ab31f
+
+| 100 million files, 10,000 changes a second, 397 readers and no points | Measured | Target |
+|---|---|---|
+| Save p99 in calm, over each 10 s | 22 to 138 | |
+| The leader's zone is cut off: the first save; the p99 of those 10 s | 593; **1,255** | p99 300 |
+| Save p99 for the rest of the cut, while readers join | 202 to **304** | 300 |
+| The zone returns after 70 s: its last reader is current | Within about 10 s | 5 s |
+| Paged readers lost; their peak memory, MiB | 0; 440 | 0; 512 |
