@@ -73,6 +73,8 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [Encoding ahead, and the second tier](encoding-ahead.md): What is left of a window's gap once nothing is computed in it?
 - [A shorter takeover, and a chain's jobs side by side](shorter-takeover.md): Which waits of the maintenance gap can overlap without weakening the fence?
 - [Folding merged files](folding-merged-files.md): What do the writers spend on a point, and how many of them sum it?
+- [The size of the tally](tally-size.md): What does each of its mechanisms earn, and what does the deviation cost?
+- [The targets of rollups, row by row](rollup-targets.md): What bounds each miss, and what was tried?
 - [A late point costs its own size](late-points.md): How is a window added to, and not made again?
 - [Rollups while ingest is overloaded](rollups-under-overload.md): Why did windows fall behind?
 - [Policies in a file, and patterns](patterns.md): Where does a pattern live, and which tables get nothing from it?

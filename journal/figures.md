@@ -34,7 +34,28 @@ The bold rows are what safety costs. A write is ordered before it is saved, writ
 
 ## The main job beside b27aac5c
 
-[The manual](../docs/performance.md#rollups-at-peak) compares c8b3ab21 with b27aac5c. Only the end of each run's output was kept, so the calm stretch, the first crash and the second crash's window are missing there.
+This compares c8b3ab21 with b27aac5c on feed C, in three runs each, taken in turn on all 32 cores. None of 1.06 million checks found a wrong answer.
+Only the end of each run's output was kept, so the calm stretch, the first crash and the second crash's window are missing.
+
+```sh
+LOAD="--realistic --writers 5 --feed C --files 0 --rate 20 --window 20s"
+keelson bench windows due-crash due-crash due-freeze handover $LOAD --windows 1 --trials 1
+```
+
+| | Target | c8b3ab21 | b27aac5c |
+|---|---|---|---|
+| The window is whole through a crash | 450 | **398–647** | **623–1,239** |
+| Through a freeze | 1,000 | 503–617 | **984–1,170** |
+| Through a handover | 1,000 | 447–738 | 529–927 |
+| The save gap: the second crash; the freeze; the handover | 43 for a crash | **125–183**; 162–288; 220–233 | **63–181**; 224–393; 92–220 |
+| A write's median, through those three | 150 | **204–218** | **232–275** |
+| Its p99: through the crash and the handover; the freeze | 400 | **422–546; 643–722** | **568–653; 895–947** |
+| CPU through the freeze and the handover, ns a point: all writers; the compactor | 500 and the standbys | **1,817–2,267**; 127–222 | **2,308–2,930**; 247–330 |
+| The leader's peak memory then, MiB | | 1,558–2,288 | 1,916–3,164 |
+| Busy cores of the machine, with the load and the bucket | | 5.4–6.9 | 7.4–8.8 |
+| Bucket requests a second: writes; reads | | 121–127; 330–393 | 123–135; 607–755 |
+
+The first row is six crashes of each build, in three more runs of `keelson bench due-crash $LOAD --windows 2 --trials 2`. The save gaps include the wait for a change to be sent, and [are level at a higher rate](rollup-targets.md#the-runs).
 The single runs follow, in the order in which each build made them.
 
 | | c8b3ab21 | b27aac5c |

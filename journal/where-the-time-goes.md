@@ -119,7 +119,7 @@ The limits are those above, with the CPU scaled by the number of rows. They are 
 The benchmark prints only these totals. It does not time the steps within a window or a write, so this table cannot say which of them has shrunk. It has no second tier, real network, large catalog or crowd of readers,
 and its multiples cannot be compared with those of the full size.
 
-[At c8b3ab21](../docs/performance.md#rollups-at-peak) a write's median is 4 times its limit, and a window through a freeze or a handover 2 to 3 times. The save gap through a crash is 6 to 9 times its limit, and why was not traced.
+[At c8b3ab21](figures.md#the-main-job-beside-b27aac5c) a write's median is 4 times its limit, and a window through a freeze or a handover 2 to 3 times. The save gap through a crash is 6 to 9 times its limit, and why was not traced.
 
 ## Seven million on one machine
 
