@@ -25,7 +25,7 @@ Two clusters of five writers ran side by side on four cores of a busy machine, e
 
 The first version gained nothing. It told a merge's outputs by their stripes, and a flush names its stripes too. It now goes by the log's events.
 
-**What it costs.** The last 14 s must sum up to 20 s of flushes on top of their own. Without a compactor, a fold waits 20 s once, and then reads as it used to. Windows of under 14 s gain nothing.
+**What it costs.** The last 14 s must sum up to 20 s of flushes on top of their own. Without a compactor, a fold waits 20 s once, and then reads as it used to. Windows of under 14 s gain nothing. [The catch-up was later spread out](rollup-targets.md#a-burst-before-each-minute).
 
 ## Beside VictoriaMetrics
 

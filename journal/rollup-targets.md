@@ -15,7 +15,7 @@ The figures are of a3fa09d8 unless they say otherwise. Those with a star are of 
 | The same on A | 560 | 1,100–1,400 | **1,057–1,138** | [Below](#where-a-points-time-goes) | Five writers that do nothing take about 430. | [Four, below](#four-designs-for-feed-a) |
 | A write through crashes: median; p99, ms | 150; 400 | 260–264; 695–818 | **221–227; 480–508** | [Its phases](short-writes.md#segments-that-overlap) | Two writes to the bucket and two commits in series take 146 with no pause. | [Even pauses, early copies, a second offer, a shorter pause](short-writes.md) |
 | Resident bytes a series, with no limit | 500 in two tiers | 1,100 | **800–845** in one | [Below](#memory) | The garbage that a node with no limit allows itself. The sums take about 240 in two tiers. | [Blocks](blocks.md#what-it-gains); [a shared index](tally-size.md); [`GOGC=20`, and a limit](folding-merged-files.md#resident-memory) |
-| The advised limit at 7 million series, GiB | 6 | 21 | **21**: no lower limit was tried at that size | The same | Folds may have about a third of a limit. | The same |
+| The advised limit at 7 million series, GiB | 6 | 21 | **21**: no lower limit was tried at that size | The same | Folds get only a part of a limit. | The same |
 | A minute's backlog of C on two cores, s | 6 | 10.9–11.8 | 5.9, **6.3 and 6.6** | [The tally's](blocks.md#not-built-blocks-from-the-runs-in-parquets-pages) | Summing 118 million points, half of it waiting for memory, on cores that also ingest | [Blocks, and a ledger of hulls or of exact patches](blocks.md); [gaps](gaps.md) |
 | 200 small tables: the median write, ms | 300 | 340–353 | 158–163 | | | [Three kinds of write](short-writes.md#the-pause) |
 | Their writes to the bucket a second | No more | 235–248 | **272–278** | [By design](short-writes.md#what-each-step-gains) | Each write is a file, which makes 200. The rise is as large as that of [the archive's second offer](short-writes.md#segments-that-overlap). | One segment at a time, 239–242 * and 200 ms; copies of segments, 246–249 * and 190 ms |
@@ -95,4 +95,21 @@ This is one run of five writers on 32 cores, with no limit on memory. Each serie
 | The leader is killed 0.3 s before | 1.50 | **3.41** |
 
 The largest writer peaked at 24 GiB, and one that did not fold at 1.0.
-PROFILE20
+In one run of `BenchmarkFold/C -fold-gateways 1430` on a crowded machine, encoding the first tier took 7.6 s of processor time, adding it to the second 6.1, and encoding that 8.3. A third of it was Snappy, and a tenth waiting for the sums' memory.
+Each tier was about 600 MB. So the second tier follows the first by 14 s of computing on one machine, and by its upload.
+
+## A burst before each minute
+
+The runs above were the first in a while with windows of a minute and a write's p99 for each 10 s. In nearly every one on four shared cores, one stretch had a p99 of 2 s or more, where the others had 0.4.
+The first guess was the shared disk. But the stretch always held the 48th second of the minute. That is when a fold [stops waiting for merges](folding-merged-files.md#a-flush-is-the-worst-thing-to-sum), and three writers each read up to 20 s of flushes at once. Windows of 10 s never waited, and those of 20 s hardly.
+
+A fold's patience now shrinks from 20 s to nothing between 14 and 4 s before its window is due. So it catches up at three times the pace of the writes, and a merge that lands meanwhile spares it further flushes.
+To bound the requests of a fold was weighed and not built: it would slow a cold successor, and leave the burst of computing as it is.
+
+| Three writers of one core each, 1.1 million points a second of A, three runs in turn | All at once | Evenly |
+|---|---|---|
+| A write's p99 in those 10 s, ms | 1,148; 762; 591 | 442; 562; 420 |
+| The window is whole | 139; 223; 147 | 95; 111; 146 |
+| The writers' ns a point | 1,198; 1,119; 1,095 | 1,071; 1,145; 1,101 |
+
+The even pace was not run on feed C or at 7 million series, and every other figure in this entry is from before it. A fold that is slower than about twice the writes would now finish later. The burst may explain the unasked elections above, which was not shown.
