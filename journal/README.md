@@ -165,6 +165,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [The independent promise check](promise-check.md): What did a checker that shares no code find?
 - [Keeping the runbooks true](transcripts.md): How does a test follow the manual?
 - [The fifth release beside the fourth](figures-of-the-fifth-release.md): At which commits were the present figures measured?
+- [Dashboards in earlier builds](earlier-dashboards.md): What did readers achieve before the present figures?
 - [Figures of earlier commits](figures.md): What was measured before the present figures?
 - [On separate machines](separate-machines.md): What did one machine hide?
 - [Where the time goes](where-the-time-goes.md): How far is the main job from the hardware's limit at full size, and what gives way first?

@@ -87,4 +87,69 @@ They are of the first asking, on a reader that the earlier statements had warmed
 | `mode` by site | 1,150 | | 6,980 | |
 
 The worst gap was that of the first two. A parallel load had left merged files whose times interleave, and a tally of 3 MiB cannot remember where each has rows, so it read them again and again. Such a slice now gets up to 48 MiB.
-The next is a pattern that lists no values. It decodes the tags of every file, where the peers ask an index. It could be turned into a list by the index of series, and is not.
+The next is a pattern that lists no values. It decodes the tags of every file, where the peers ask an index. It could be turned into a list by the index of series, and is not. [It has since been made quicker](#a-second-round).
+
+## A second round
+
+With the queue for scans, a3fa09d8 had failed 39, 26, 26 and 32% of the four stretches, with a p99 of 8.8, 6.7, 5.1 and 4.5 s. That queue was suspected, and was not tested alone.
+
+One reader was profiled on a crowded machine, with a day of history and three writers that made 25 flushes a second. Two cores could not carry the rest of that cluster, so the feed had one field, and most profiles are of a state that was held still.
+Times there varied by a factor of two from one minute to the next. So the gains below are shares of a profile, and only their sum was measured at full size.
+
+**The reader waits for memory.** One probe of a Bloom filter took 400 ns, which is a miss of the processor's cache and of its address translation. The floor of an alert is thus set by the places that it touches.
+It has 43 flushes to read, at perhaps ten misses each, and 1,100 to pass over. That is 0.2 ms if passing over is free, and 0.6 ms at one miss each.
+
+| Find | Change | Of an alert's profile, before; after |
+|---|---|---|
+| A flush of one gateway lacks a fifth of the stripes, and only files with all stripes got a filter. So an alert opened 260 files for 43. | Every raw file gets one. So does each directory, whose group's bounds are then left unread. | The look at row groups: 8%; 2%. Copying files: 5%; 2% |
+| The listing copied each file before it asked the filter. | It asks a screen first. | Not measured alone |
+| The cache hashed an object's key, and moved each entry that it found. | It goes by ids, and leaves the front quarter alone. | 9.5%; 4%, with the first row |
+| Each filter lay in a place of its own. | Those of one second lie together. | 11% before. It is 3% of the whole mix now, and was not measured alone. |
+| A panel of the fleet listed twice from 1,025 files on, and began a goroutine for each cached result. | It does neither. | The second listing was 10% of 15 minutes by site. |
+| A reader kept 15% of its quota for consensus, in which it has no part. | It keeps 5%. | Busy cores: 1.7; 1.8 |
+| Under overload the line stayed 2 s long. | Once a line has stood for 2 s, only 128 queries are let in. | At a tenth over capacity the median was 0.34 s, and p99 2.3 s. |
+
+That p99 probably came from ending the shedding after one second with no refusal, so that the line grew again. It now ends after five. The run with that also had a quieter host, so its p99 of 0.72 s does not show the gain.
+
+| Option that lost | Why |
+|---|---|
+| Carry each rule's result forward | Still not built. A rule meets the same reader once in 56 s on average, and its raw ends have both moved by then. The whole minutes between them are 5% of its cost. |
+| Keep each turbine's result of the rollup | Not built. About half of the queries would find one, but it would push 260 MB a minute through the cache. |
+| Share a listing among the queries of one index | Not built. The index moved 74 times a second, so two to six queries would share one, and each would still ask every filter. |
+| Skip the pages of a picked series that a range leaves out | [Tried](unwanted-pages.patch). The export of a day took 1.29 s of processor time with it and 1.22 without, in one run each. |
+| Huge pages for the heap | Tried from outside, on one running reader: the mix went from 6.5 ms a query to between 4.6 and 5.9, while its cache was also still warming. Go has no way to ask for them, and they would hold memory that the budget does not count. |
+
+What is left is flat. In the mix, listings take 9%, the reads of a few series 17%, the writing of answers 7%, and allocation with its collection 15%. About a quarter is spent on each new flush, whatever the rate of queries.
+
+### Conditions and patterns
+
+A week in hourly files has runs of six rows, and each run's test was set up by itself. A row group that has only numbers is now tested at once. A pattern on one tag is tested once for each value of a row group, where it was computed as an expression for each run.
+
+| Seconds of processor time, three runs each in turn on an idle machine | a3fa09d8 | Now |
+|---|---|---|
+| The week with a condition | 2.95 to 3.36 | 1.52 to 1.55 |
+| The week's mean of `/^t77/` | 1.24 to 1.41 | 0.46 to 0.52 |
+
+That pattern is still far from the 40 ms that InfluxDB took on other files, since the tags of every file are fetched and decoded. Turning it into a list would need the index of series, which a new reader builds by the same reading.
+
+### Every target
+
+| Row | Target | Measured | What bounds it | What was tried |
+|---|---|---|---|---|
+| p99 in a new reader's first 20 s | 0.4 s | **0.85 s** at 1,800 queries a second; **2.4 s** at 3,000 | Not traced. Warming fetches chunks and builds directories, but decodes no pages, and the reader has little time to spare. | [Warming](warm-readers.md) |
+| 3,000 a second while readers are replaced | p99 0.5 s; none failed; under one request | **2.2 s; 6.7%**; 0.23 | A query takes 4.3 ms in calm, of the 5.1 that there are. | All of the above |
+| A turbine's day, a second for a core | 700 | **59 to 100** while the cache fills. It was 560 with all at hand, which was not measured again. | Requests, and then misses of the processor's cache | The filters of directories, and [all before](few-series.md) |
+| A day by site, cold | 500 requests; 1 s | **1,957; 2.5 s** | Requests take a quarter, decoding and adding a sixth each, and footers 7%. | Only a profile |
+| One site's day, warm | 40 ms; no request | 5.6 ms; none | | |
+| A week with a condition | 1.2 s; 256 MiB | 0.85 s; **376 MiB** | The cache keeps the 96 MB that were read. A reader of 256 MiB peaks at 169, and takes 1.3 to 1.7 s. | Whole row groups |
+| A turbine's raw day as JSON; as Parquet | 1.5; 0.5 s; 256 MiB | 1.17; **0.62 s**; 248 MiB | A part is read and then encoded, so the second core is mostly idle. Copying is a quarter. | Skipping pages |
+
+The cold figures are far worse than [those for ranges of whole hours](few-series.md#one-field-of-all-series), where a day by site took 356 requests and 1.2 s, and a turbine 14 requests. This round did not cause that.
+With two hours of history in about 20 files of the rollup, a cold turbine took 581 requests on a3fa09d8 and 588 now. So few files cannot explain that. The likely cause is the raw start of the range, in the files that the backfill left. It was not traced, and is the next thing to look at.
+
+### In new seeds
+
+The comparisons with InfluxDB and the model ran with other seeds, in all formats. They found no wrong value, and these differences, in code that this round did not change. None has been traced.
+
+- With steps of 3 hours across a change of the clocks, two statements had other empty rows than InfluxDB's. One is `time >= 1743295810776ms AND time < 1743301845104ms GROUP BY time(180m) tz('Europe/Helsinki')`, whose first step begins at local midnight here, and an hour later there.
+- A subquery with `sqrt($text) + $pattern % v` is refused as "cannot be evaluated: unreachable", which is a recovered panic.
