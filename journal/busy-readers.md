@@ -149,7 +149,8 @@ With two hours of history in about 20 files of the rollup, a cold turbine took 5
 
 ### In new seeds
 
-The comparisons with InfluxDB and the model ran with other seeds, in all formats. They found no wrong value, and these differences, in code that this round did not change. None has been traced.
+The comparisons with InfluxDB and the model ran with other seeds, in all formats. They found no wrong value, and these differences, in code that this round did not change.
 
 - With steps of 3 hours across a change of the clocks, two statements had other empty rows than InfluxDB's. One is `time >= 1743295810776ms AND time < 1743301845104ms GROUP BY time(180m) tz('Europe/Helsinki')`, whose first step begins at local midnight here, and an hour later there.
-- A subquery with `sqrt($text) + $pattern % v` is refused as "cannot be evaluated: unreachable", which is a recovered panic.
+  Worked out from the zones' rules, Keelson is right in both. Its step at midnight is on the grid of 3 hours, and InfluxDB's is not. In the other, from 01:19 to 12:06 in Santiago, InfluxDB has four of the five steps.
+- A subquery with `sqrt($text) + $pattern % v` is refused as "cannot be evaluated: unreachable", which is a recovered panic. InfluxQL's library has that text for an expression that it does not expect.
