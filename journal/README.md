@@ -158,6 +158,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [The tests that changed with level 7](testers/changed-tests.md): Which became weaker, and which were put back?
 - [The tests that changed with the undo window](testers/changed-tests-2.md): Which became weaker, and which could fail by chance?
 - [The tests that changed with scopes and the idle rest](testers/changed-tests-3.md): Which bugs did the eased model let through?
+- [The tests that changed with floods and trials](testers/changed-tests-4.md): Did a passing test become an expected failure?
 - [Testing the undo window](testers/undo-window.md): Does an undo lose a row, or an erased one come back?
 - [The model of points](model-of-points.md): How is a wrong answer noticed?
 - [Checking the promises on real processes](chaos.md): How are faults injected from outside a node?
