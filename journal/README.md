@@ -179,6 +179,7 @@ Each file in [testers/](testers) is what one model found in an area that it had 
 
 - [Upgrades](testers/upgrades.md): Do the roll, the finish and the way back work as the manual says?
 - [Restores and disks](testers/restores.md): Does a restore get all that the survivors hold, and claim no more?
+- [Restores, a second time](testers/restores-2.md): Do restores back and forth, an original that is uploaded again, or a new standby lose a row or bring one back?
 - [Writing points](testers/writing-points.md): What do slow stores and bursts do to a write?
 - [Large writes](testers/large-writes.md): Do parts, `no_sync` and the quota keep what a client is promised?
 - [Rollups and merges](testers/rollups.md): Are their answers right on data that nobody tuned for?
