@@ -20,6 +20,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/rights"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/model"
@@ -110,15 +111,18 @@ func TestACompactorsCredentialMergesFiles(t *testing.T) {
 // A learner refuses these by itself, but whoever holds its credential can run one that does not.
 func TestAWriterRefusesWhatAFeedMayNotCarry(t *testing.T) {
 	c := start(t, local.Config{Writers: 2, TLS: true})
-	c.check(c.postLines(c.ctx(), c.leader(), "wind power=1"))
-	members := c.members()
-	removal, err := state.EncodeCommit(model.Change{ID: model.NewID(), Remove: c.files("wind")})
+	c.writeLines("wind power=1")
+	members, before := c.members(), c.files("wind")
+	order, err := state.EncodeJobs(model.NewID(), &logpb.JobsCommand{Change: &logpb.JobsCommand_Order{Order: &logpb.Order{}}})
+	c.check(err)
+	removal, err := state.EncodeCommit(model.Change{ID: model.NewID(), Remove: before})
 	c.check(err)
 	ops := []*peerpb.Op{
 		{Seq: 1, Command: removal},
 		{Seq: 2, Command: state.EncodeMark(model.NewID())},
 		{Seq: 3, Remove: members.Writers()[1].ID},
 		{Seq: 4, Transfer: &peerpb.Transfer{}},
+		{Seq: 5, Command: order},
 	}
 	for _, role := range []model.Role{model.Reader, model.Compactor} {
 		conn := c.dialAs(role, rights.LearnerID(strangersBoot), members, peer.Purpose{Kind: peer.Feed})
@@ -135,7 +139,7 @@ func TestAWriterRefusesWhatAFeedMayNotCarry(t *testing.T) {
 			}
 		}
 	}
-	if voters, files := c.members().Writers(), c.files("wind"); len(voters) != 2 || len(files) != 1 {
+	if voters, files := c.members().Writers(), c.files("wind"); len(voters) != 2 || len(files) != len(before) {
 		t.Errorf("something changed: writers %v, files %v", voters, files)
 	}
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"encoding/json"
 	"reflect"
 	"slices"
@@ -54,6 +55,9 @@ type flat struct {
 	Fields map[string]flat
 }
 
+// releasedNames has the fields that the release calls otherwise.
+var releasedNames = map[string]string{"redacted": "sealed"}
+
 // fill undoes flatten, which the release runs.
 func (f flat) fill(v reflect.Value) reflect.Value {
 	filled := func(i int, of reflect.Type) reflect.Value { return f.Items[i].fill(reflect.New(of).Elem()) }
@@ -84,7 +88,8 @@ func (f flat) fill(v reflect.Value) reflect.Value {
 		}
 	case reflect.Struct:
 		for i := range v.NumField() {
-			if field, found := f.Fields[t.Field(i).Name]; found {
+			name := t.Field(i).Name
+			if field, found := f.Fields[cmp.Or(releasedNames[name], name)]; found {
 				field.fill(fieldOf(v, i))
 			}
 		}

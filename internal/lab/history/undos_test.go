@@ -69,7 +69,7 @@ func TestALiveUndoGivesTheHistoryWithoutTheMistake(t *testing.T) {
 			t.Errorf("no seed reached %q", what)
 		}
 	}
-	if done, refused := reached[undoIsDone], reached[undoIsRefused]; done < 2*refused && *seeds >= longSeeds {
+	if done, refused := reached[undoIsDone], reached[undoIsRefused]; 10*done < 24*refused && *seeds >= longSeeds {
 		t.Errorf("%d histories had an undo done, and %d had one refused", done, refused)
 	}
 }
