@@ -162,7 +162,11 @@ func (m *Meter) troubledCalls() int { return bits.OnesCount32(m.failed | m.stumb
 
 // luck returns for how long this writer's calls could get through on a bucket that turns all away alike.
 func (m *Meter) luck() time.Duration {
-	switch call, troubled := max(m.lastCall, m.usualCall), m.troubledCalls(); {
+	call := max(m.lastCall, m.usualCall)
+	if min(m.lastCall, m.callBefore) > timers.SlowBucket { // The mean stops there, and one quicker call must not cut the wait short.
+		call = max(call, m.callBefore)
+	}
+	switch troubled := m.troubledCalls(); {
 	case troubled == 0:
 		return luckyFirstCalls * call
 	case troubled <= fewStumbles:

@@ -30,3 +30,15 @@ func TestRequestsThatFailWithinCallsLengthenAWritersLuck(t *testing.T) {
 		t.Errorf("luck lasts %v once the bucket has mended, want %v", mended, spotless)
 	}
 }
+
+func TestOneQuickerCallToASlowBucketDoesNotShortenAWritersLuck(t *testing.T) {
+	var m Meter
+	for _, took := range []time.Duration{3 * time.Second, 1100 * time.Millisecond} {
+		m.Calling()
+		m.Tick(Sample{Elapsed: took, Awake: took})
+		m.Called(nil)
+	}
+	if got, want := m.luck(), luckyFirstCalls*3*time.Second; got != want {
+		t.Errorf("luck lasts %v, want %v", got, want)
+	}
+}
