@@ -114,6 +114,34 @@ Two flags were the recorder's own. An export that is refused has no index, so th
 
 A standby's lag could be understated by the time since the cluster's last tick. One answer said 0.06 s, with the node's staleness, while the standby lacked an older confirmed change. It showed in 6 of 303 answers in two runs. 28667e19 fixed it.
 
+## Lasting seeds
+
+The lead developer ran these, and wrote some of the product. Of 1,550 lasting seeds from 730400000 on, which nobody had run, two failed at 4e350cff. Neither lost anything or gave a wrong answer, and neither was traced.
+
+- In seed 730407704 the ledger was written 9 times a second, with one of three writers paused and the others under load.
+- In seed 730412168 a rollup was 21 s late. The bucket throttled every writer, and the leader also had a slow bucket and a cut link.
+
+One change to the product came after that commit: [a follower's luck on a slow bucket](bugs/one-quick-call-shortens-luck.md).
+
+## Beside the last release
+
+The gap, the processor time and the dashboards were timed beside b27aac5c, also by the lead developer, and are on [the page on performance](../docs/performance.md#rollups-at-peak). The two benchmarks ran side by side on 16 cores each, after the machine's memory had been touched once.
+These earlier figures are of a3fa09d8, with four crashes in each of three runs:
+
+```sh
+LOAD="--realistic --files 0 --feed C"
+keelson bench due-crash $LOAD --writers 5 --rate 300 --window 10s --windows 1 --trials 4
+keelson bench drain $LOAD --rate 20 --writer-cores 2 --windows 1
+```
+
+| | Target | This build | The last release |
+|---|---|---|---|
+| The window is whole through a crash: each run's median; the worst | 450 | **494–600; 664** | **743–890; 1,061** |
+| The save gap, likewise | No worse | 70–71; 139 | 63–87; 188 |
+| A write: median; p99 | 150; 400 | **221–227; 480–508** | **260–264; 695–818** |
+| A minute's backlog on two cores | 6 s | 5.9–**6.6 s** | **10.9–11.8 s** |
+| Five idle writers, cores | 0.2 | **0.82–0.89** | **0.95–1.00** |
+
 ## What was not checked
 
 - **Power cuts** were checked only by `keelson chaos`, and so not together with undos, scopes or a standby.
