@@ -174,6 +174,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [A review of maintenance, state, engine and server](review.md): Which faults were found by reading?
 - [The review of the code](code-review.md): What was written twice, or left over?
 - [The check of the last build](last-build.md): What did models that wrote none of the fixes find in it?
+- [What grows in two hours](two-hours.md): Do memory and the bucket stay level, with a standby and series that churn?
 - [The cases on the last build](last-check-cases.md): Which of the 392 fall short, and which had to be ported?
 - [The last check of the promises](last-check.md): Did the frozen build keep each of them under faults, and what did it miss?
 
