@@ -1,7 +1,7 @@
 # The cases on the last build
 
 A *case* is a script that brings about one situation on real processes, and judges the result. A model that wrote none of the product ran all 392 on commit 4e350cff, 14 at once, on 15 cores that other work shared. The machine's load was 100 to 530.
-Of those cases, 22 were ports in place of their originals, and one was a port beside its original. [The patch](ported-cases.patch) has them all. No second model has checked the ports.
+Of those cases, 22 were ports in place of their originals, and one was a port beside its original. [The patch](ported-cases.patch) has them all. [A second model read the ports](#a-second-reading-of-the-ports), and found nine looser than their originals.
 
 **369 passed in that run.** Of the other 23, three are known issues, one met a rule that had been changed on purpose, and 19 passed when they ran again. None showed a new bug.
 
@@ -71,3 +71,19 @@ Each port was also run with an error planted in the script, such as a skipped un
 
 The ports came from a run of the 391 original cases on a3fa09d8, six at once on three cores. 346 passed, 22 needed a port, and three were the known issues.
 Five could not build their program, and 15 missed a limit on time or cost, or failed in their set-up. All 20 have since passed on 4e350cff.
+
+## A second reading of the ports
+
+A model that wrote none of them read each beside its original, and ran none. It found 13 as strict, one stricter, and these looser.
+
+| Port | How |
+|---|---|
+| `going-forward…` | It adds `--undo`. The original's restore, with no flag, is 100 rows short. |
+| `reopen-hides…` | It demands the answer that the original rejected. The manual agrees with the port. |
+| `full-bucket…` | It needs `--bucket-quota`, and the original still fails. |
+| `undo-through-a-reader…` | The leader freezes before the undo, and never during it. |
+| `paged-reader…` | No checkpoint is made during the undo. |
+| `second-restore…` | It has only an undo window of zero. |
+| `undo-of-a-drop…` | It also accepts a refusal, so it may never adopt again. |
+| `points-sql…` | It passes if the field is missing, as the original did on any error. It adds an exact check of the name. |
+| `restore-calls…` | Its set-up waits 120 s for 90. The verdict is the same. |

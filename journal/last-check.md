@@ -114,6 +114,11 @@ Two flags were the recorder's own. An export that is refused has no index, so th
 
 A standby's lag could be understated by the time since the cluster's last tick. One answer said 0.06 s, with the node's staleness, while the standby lacked an older confirmed change. It showed in 6 of 303 answers in two runs. 28667e19 fixed it.
 
+## The README's two commands
+
+Another model that wrote none of the product ran them from a fresh clone of d846b70c, on two cores of a busy machine. `keelson dev` printed its totals within 8 s, and both rollups had the points and the sum that were sent.
+`go test ./...` passed in 5 min 53 s with its compiling, and in **3 min 31 s** once compiled. The aim is 3 minutes.
+
 ## Lasting seeds
 
 The lead developer ran these, and wrote some of the product. Of 1,550 lasting seeds from 730400000 on, which nobody had run, two failed at 4e350cff. Neither lost anything or gave a wrong answer, and neither was traced.
