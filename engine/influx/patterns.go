@@ -68,7 +68,8 @@ func patternTests(expr influxql.Expr) []reading.TagTest {
 	}
 	part, _ := pattern.Val.LiteralPrefix() // Each match begins with it.
 	return []reading.TagTest{{Name: ref.Val, Accepts: func(ctx context.Context, value string) bool {
-		matches := strings.Contains(value, part) && matcher{ctx}.matches(pattern.Val, value)
+		// Even a match that stops at once must first set up its whole pattern, and thousands of values may be left.
+		matches := ctx.Err() == nil && strings.Contains(value, part) && matcher{ctx}.matches(pattern.Val, value)
 		return matches == (e.Op == influxql.EQREGEX)
 	}}}
 }

@@ -15,3 +15,4 @@ The logs of that run do not show the change of feed. The simulator gives the sam
 **A case of it that is fixed.** `TestRunbookUpgradeAndRollBack` failed once in five whole runs: a commit with only a certificate came through a reader during a transfer, and got "unknown".
 Every writer refuses such a change, but the reader used to ask one, and a feed that closed then left it in doubt. The client did not go on to a writer, as it does after a refusal.
 The reader now applies the part of the writers' rule that needs no state before it sends anything. The writers still apply all of it, which a test shows with a bare connection.
+That test then failed once more in the same way, while it rolled from the last release, whose readers still ask a writer. After that one answer it now asks a writer itself, and still demands the conflict.
