@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
 	"github.com/tidewell-grid/keelson/internal/lab/known"
@@ -164,6 +165,10 @@ func TestTheLeastWriterChecksAndCopiesAWideMerge(t *testing.T) {
 func TestTheLeastNodeRollsUpAWriteOfSparseTags(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
+	synctest.Test(t, rollUpAWriteOfSparseTags) // A busy machine would otherwise use up the write's 15 s.
+}
+
+func rollUpAWriteOfSparseTags(t *testing.T) {
 	const points = 120_000
 	n := newFakeNode()
 	var lines strings.Builder
