@@ -28,7 +28,7 @@ import (
 var histories = flag.String("histories", "testdata/level*", "the folders of histories that releases have recorded")
 
 // step is one step of a history, as a release applied it: 9824077e0a7e in testdata/level2, e50b777a8800 in
-// level3, 13e2537c5dba in level4 and level5, and b27aac5c602d in level6.
+// level3, 13e2537c5dba in level4 and level5, b27aac5c602d in level6, and ad291e16fbb3 in level7.
 // The first has only a roster or a restored state, and each other one an entry or a restore. journal/levels.md
 // says how they were recorded.
 type step struct {
