@@ -17,6 +17,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -41,7 +42,7 @@ func TestAReaderCannotWriteWithATokenThatItWasShown(t *testing.T) {
 }
 
 func TestAReaderCannotAdministerWithATokenThatItWasShown(t *testing.T) {
-	released := fromTheLastRelease(t).released // This build issues no token with the admin right.
+	released := fromLevel(t, level.Six).released // This build issues no token with the admin right.
 	c := start(t, local.Config{Writers: 1, Readers: 1, TLS: true})
 	issued := run(t, c.Environ(), released, "issue", "token", "operator", "--right", "admin", "--authority", c.Credentials(identity.AuthorityDir))
 	token := strings.TrimSpace(issued.expect(t, 0).out)

@@ -1,8 +1,6 @@
 package e2e_test
 
 import (
-	"bytes"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -13,21 +11,12 @@ import (
 )
 
 // The example is the last release's, with its own test. Only its module files are today's, as `go mod tidy` would leave them.
-// That test waits for a delete's rows to leave their file, so it takes the changelog's step for keeping the old timing.
 func TestTheLastReleasesExampleDatabaseRunsOnThisTree(t *testing.T) {
 	t.Parallel()
 	need.Long(t)
 	releases := localtest.Releases()
 	example := filepath.Join(releases[len(releases)-1].Source(t), "examples", "tally")
 	tree, err := filepath.Abs("..")
-	if err != nil {
-		t.Fatal(err)
-	}
-	test := filepath.Join(example, "tally_test.go")
-	source, err := os.ReadFile(test)
-	if err == nil {
-		err = os.WriteFile(test, bytes.Replace(source, []byte("keelson.Config{"), []byte("keelson.Config{UndoWindow: keelson.NoUndoWindow,"), 1), 0o600)
-	}
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -98,8 +99,8 @@ func TestASendersLinesOutsideItsScopeAreRefusedAndTheOthersSaved(t *testing.T) {
 	}
 }
 
-func TestTheLastReleaseRefusesATokenWithAScope(t *testing.T) {
-	b := fromTheLastRelease(t)
+func TestTheSixthReleaseRefusesATokenWithAScope(t *testing.T) {
+	b := fromLevel(t, level.Six)
 	c := start(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 1, TLS: true})
 	for want, scope := range map[int][]string{http.StatusOK: nil, http.StatusUnauthorized: {"--tag", "farm=north"}} {
 		token := c.issue(append([]string{"token", "acme", "--right", "read"}, scope...)...)

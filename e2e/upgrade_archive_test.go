@@ -8,13 +8,14 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 // Before the finish, each build must read the segments, witnesses, reports and copies of orders that the other writes.
 func TestTheReleaseUndoesAndEitherBuildRestoresFromAnArchiveOfBoth(t *testing.T) {
 	need.Long(t)
-	b := fromTheLastRelease(t)
+	b := fromLevel(t, level.Six)
 	t.Parallel()
 	c := start(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 3})
 	writers := c.Nodes(model.Writer)
@@ -49,7 +50,7 @@ func TestTheReleaseUndoesAndEitherBuildRestoresFromAnArchiveOfBoth(t *testing.T)
 	for range 2 {
 		mistake := fmt.Sprint(c.erase(turbineNames[0]))
 		c.switchTo(b.current, writers...)
-		c.try("undo", mistake, "--yes").expect(t, 1, "Only the last release can undo")
+		c.try("undo", mistake, "--yes").expect(t, 1, "Only release b27aac5c can undo")
 		c.switchTo(b.released, writers...)
 		c.keelson("undo", mistake, "--yes")
 		c.switchTo(b.current, writers...)

@@ -243,9 +243,9 @@ func convertsOnlyAfterTheTakeBack(t *testing.T, b builds) {
 	c.check(holdsExactly(c.ctx(), c.client(), "wind", time.Second, points))
 }
 
-func TestTheLastReleaseGoesBackFromAConversion(t *testing.T) {
+func TestTheSixthReleaseGoesBackFromAConversion(t *testing.T) {
 	t.Parallel()
-	last := fromTheLastRelease(t).released
+	last := fromLevel(t, level.Six).released
 	fromEachOlderRelease(t, func(t *testing.T, b builds) {
 		t.Parallel()
 		c := start(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 1})

@@ -20,6 +20,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/level"
 )
 
+var atNewest = fmt.Sprint("is at level ", level.Newest)
+
 // withOldData is one writer, whose data a released program makes.
 type withOldData struct {
 	cluster
@@ -82,7 +84,7 @@ func TestAQueryFindsTheRowsBeyondAFooterThatAnEarlierReleaseBelieved(t *testing.
 	o.awaitLevel(level.Six)
 
 	o.keelson(strings.Fields(cure)[1:]...)
-	o.finish().expect(t, 0, "is at level 7")
+	o.finish().expect(t, 0, atNewest)
 	rest := readings(hoursAgo(5), 60)
 	o.upload("again/f.parquet", o.parquetOf(rest))
 	o.adopt("wind", "again", "--yes").expect(t, 0)
@@ -96,7 +98,7 @@ func TestAnUndoBringsBackNoWrongFooterAfterTheFinish(t *testing.T) {
 	o.awaitCheckpoint(level.Six)
 	wrongDrop := o.dropWind()
 	o.awaitFileCount("wind", 0)
-	o.finish().expect(t, 0, "is at level 7")
+	o.finish().expect(t, 0, atNewest)
 	o.try("undo", wrongDrop, "--yes").expect(t, 1, "nothing was changed", "too late")
 	o.awaitFileCount("wind", 0)
 }
@@ -122,10 +124,10 @@ func TestTheFinishWaitsForTheWindowOfAnOldCopy(t *testing.T) {
 	o.influxSays("SELECT count(power) FROM copy", "keelson policy window")
 
 	o.try("policy", "window", "copy", "1h").expect(t, 0, "copy holds windows of 1h")
-	o.switchTo(fromTheLastRelease(t).released, o.Nodes()...) // The declaration has not closed the way back.
+	o.switchTo(fromLevel(t, level.Six).released, o.Nodes()...) // The declaration has not closed the way back.
 	o.try("query", "copy", "power", "--from", stamp(hoursAgo(5).Add(55*time.Minute))).expect(t, 1, "window")
 	o.switchTo(o.current, o.Nodes()...)
-	o.finish().expect(t, 0, "is at level 7")
+	o.finish().expect(t, 0, atNewest)
 	o.check(holdsExactly(o.ctx(), o.client(), "copy", time.Hour, points))
 	o.try("query", "copy", "power", "--from", stamp(hoursAgo(5).Add(30*time.Minute))).expect(t, 1, "window")
 }
@@ -146,7 +148,7 @@ func TestAnOldCopyOutlastsTheRollupThatCutsItsWindows(t *testing.T) {
 	o.keelson("drop", "halves", "--yes")
 	o.keelson("policy", "window", "copy", "1h")
 	o.keelson("policy", "resume", "retention", "copy", "--yes")
-	o.finish().expect(t, 0, "is at level 7")
+	o.finish().expect(t, 0, atNewest)
 	o.awaitFileCount("copy", 0)
 }
 
@@ -195,7 +197,7 @@ func TestDamageThatLeavesAReleasedFooterConsistentIsFound(t *testing.T) {
 			if o.unsealed("wind") == 0 || o.unsealed("wind_1m") == 0 {
 				t.Fatal("the release has sealed its files")
 			}
-			o.finish().expect(t, 0, "is at level 7")
+			o.finish().expect(t, 0, atNewest)
 			if left := o.unsealed("wind", "wind_1m"); left > 0 {
 				t.Errorf("%d files are still unsealed", left)
 			}
@@ -238,7 +240,7 @@ func TestARepeatedFinishPrintsTheVouchesThatAreLeft(t *testing.T) {
 
 func TestAnOldMeanIsRefusedUntilTheVouchThatTheFinishPrints(t *testing.T) {
 	o := withOldMeans(t)
-	printed := o.finish().expect(t, 0, "is at level 7", "keelson policy vouch wind --from").out
+	printed := o.finish().expect(t, 0, atNewest, "keelson policy vouch wind --from").out
 	for _, table := range []string{"wind", "wind_1m"} {
 		o.influxSays("SELECT mean(kw) FROM "+table, "keelson policy vouch")
 		o.influxSays("SELECT max(kw) FROM "+table, ",10]")
@@ -254,8 +256,8 @@ func TestARestoreOfOldDataWaitsForTheFinish(t *testing.T) {
 	o.convertWriter()
 	backup, _ := o.backUp()
 	o.keelson("drop-file", "wind", "old/wrong.parquet", "--damaged")
-	o.finish().expect(t, 0, "is at level 7")
-	o.awaitCheckpoint(level.Seven)
+	o.finish().expect(t, 0, atNewest)
+	o.awaitCheckpoint(level.Newest)
 	o.killWriters()
 	o.restore("--from", backup)
 	o.awaitLevel(level.Six)
@@ -268,7 +270,7 @@ func TestARestoreUndoesNoDropOfAnOriginalThatTheFinishDidNotRead(t *testing.T) {
 	o.convertWriter()
 	o.awaitCheckpoint(level.Six)
 	drop := o.dropWind()
-	o.finish().expect(t, 0, "is at level 7")
+	o.finish().expect(t, 0, atNewest)
 	o.killWriters()
 	o.tryRestore("--undo", drop, "--dry-run").expect(t, 1, "has obeyed the command at index "+drop+" for good")
 }

@@ -35,6 +35,8 @@ type unfinished struct {
 	// deleted is the index of the pending delete.
 	deleted uint64
 	release func()
+	// served is the level at which this build serves that data until the finish.
+	served level.Level
 	// unsealed is set if the release's files have no checksums, so that the finish must rewrite them.
 	unsealed bool
 	// sealsPass is set where a checkpoint is needed, since a cluster that changed its leader could otherwise never
@@ -48,7 +50,7 @@ func leaveUnfinished(t *testing.T, b builds) *unfinished {
 	rig := fault.Attach(&config, fault.Layers{Bucket: true})
 	t.Cleanup(rig.Close)
 	u := &unfinished{cluster: start(t, config), expired: readings(hoursAgo(100), 90), raw: readings(hoursAgo(3), 90)}
-	u.unsealed = b.level < level.Three
+	u.served, u.unsealed = max(b.level, level.Served), b.level < level.Three
 	hold := func(part string) func() {
 		return rig.Bucket.Inject(fault.BucketFault{Effect: fault.Hold, Match: func(r fault.Request) bool {
 			passes := len(r.Body) == 0 && u.sealsPass.Load()
@@ -120,7 +122,7 @@ func (u *unfinished) awaitRemoved(index uint64) {
 // finish raises the level with the work still undone, and checks that it all lands under the new rules.
 func (u *unfinished) finish() {
 	u.t.Helper()
-	u.awaitLevel(level.Served)
+	u.awaitLevel(u.served)
 	u.check(holdsExactly(u.ctx(), u.client(), "wind", time.Second, u.raw))
 	u.awaitOpenJobs("rollup", "delete")
 	if u.unsealed { // The conversion has met the work undone. The finish waits for uploads of its own.
@@ -131,7 +133,7 @@ func (u *unfinished) finish() {
 			}
 			return err
 		})
-		u.awaitLevel(level.Served)
+		u.awaitLevel(u.served)
 		u.release()
 	}
 	u.eventually("the level has risen", func(context.Context) error {

@@ -19,9 +19,9 @@
 //     levels lack the addition, writes a command that uses it in the newer format, and refuses that until
 //     the cluster is there. Before adding a level, record what the last one added in state/schema.go.
 //  3. Put the gate where the command or the file is made, and nowhere else. Decide by the cluster's level,
-//     as in "if view.Level() >= level.Seven", and never by the build's.
+//     as in "if view.Level() >= level.Eight", and never by the build's.
 //  4. Let only such an entry, or the raise, set a new field of the stored state, so that below its level
-//     the bytes and the hash stay the same. See state/raise7.go.
+//     the bytes and the hash stay the same. See state/raise8.go.
 //  5. Add the case to the workload in e2e/upgrade_work_test.go, which runs beside the released program.
 package level
 
@@ -45,6 +45,8 @@ const (
 	Six Level = 6
 	// Seven has only data that has been certified, and its entries carry their own meaning.
 	Seven Level = 7
+	// Eight holds the fixes to level 7 that change what an entry does, or what is stored.
+	Eight Level = 8
 
 	// Oldest is the lowest level whose stored data this build reads.
 	Oldest = One
@@ -52,7 +54,7 @@ const (
 	// knows the rules below it.
 	Served = Six
 	// Newest is the highest, and that of a cluster which this build founds.
-	Newest = Seven
+	Newest = Eight
 )
 
 // FromStored reads a level from a message or an object, in which the first release left none.

@@ -25,8 +25,11 @@ func (s *State) Convert() {
 // refusal, since its sender has what it asked for.
 func (s *State) raise(to level.Level) {
 	s.raiseUpToSix(min(to, level.Six))
-	if s.Level() < to {
+	if s.Level() < min(to, level.Seven) {
 		s.raiseToSeven()
+	}
+	if s.Level() < to {
+		s.raiseToEight()
 	}
 }
 

@@ -65,6 +65,17 @@ var level6Schema = schema{
 	"TableRecord": {440, 441, 470}, "RollupRecord": {230, 231, 340}, "TableSchema": {230, 231}, "Erasure": {470, 471},
 }
 
+// level7Schema is what level 7 added.
+var level7Schema = schema{
+	"Command": {700}, "SetValue": upTo(4), "Tick": {7, 490}, "Settings": {4}, "SegmentName": upTo(2),
+
+	"JobsCommand": {131, 132}, "Copy": upTo(2), "HashTags": upTo(2),
+	"Order": {482, 490, 491, 492, 600, 601}, "Policy": {10, 11, 700, 720}, "Details": upTo(3), "RowDelete": {18, 19, 20, 21}, "Tag": {3},
+	"Hold": {490}, "Standby": upTo(4), "DeleteRecord": upTo(11), "Rollup": upTo(3),
+	"Intent": {610}, "Job": {311}, "JobEnd": {251, 252}, "JobResult": {610, 611}, "Output": {9}, "OriginalsCheck": {3},
+	"TableRecord": {475, 476, 490, 491, 492, 493}, "RollupRecord": {490, 610, 611}, "Stretch": {610, 611}, "Erasure": {472, 473}, "Part": {7},
+}
+
 func upTo(last int32) (numbers []int32) {
 	for n := range last {
 		numbers = append(numbers, n+1)
@@ -87,6 +98,8 @@ func introduced(parent protoreflect.Descriptor, number int32) level.Level {
 		return level.Five
 	case slices.Contains(level6Schema[name], number):
 		return level.Six
+	case slices.Contains(level7Schema[name], number):
+		return level.Seven
 	}
-	return level.Seven
+	return level.Eight
 }

@@ -41,7 +41,7 @@ func describe(m protoreflect.MessageDescriptor, at level.Level) map[int32]string
 func TestEachReleasedLevelHasTheSchemaOfItsRelease(t *testing.T) {
 	for at, want := range map[level.Level]uint64{
 		level.One: 0xba727bdac89d72cb, level.Two: 0xa0a294ae9f70351d, level.Three: 0xeba35acc35f8008d, level.Four: 0x76acac511c45376f,
-		level.Five: 0x20ff7d25922587dc, level.Six: 0x488b7d93145057ab,
+		level.Five: 0x20ff7d25922587dc, level.Six: 0x488b7d93145057ab, level.Seven: 0x8d3221e54a9759de,
 	} {
 		schema := fmt.Sprint(describe((&logpb.Command{}).ProtoReflect().Descriptor(), at))
 		if got := xxhash.Sum64String(schema); got != want {

@@ -36,11 +36,16 @@ var mayCompareLevels = []string{
 	"internal/lab/",
 }
 
-// mayKnowLevel7 lists the files of package state that encode, refuse or reach it. No rule reads it: an entry carries its own meaning.
-var mayKnowLevel7 = []string{"internal/state/raise7.go", "internal/state/schema.go", "internal/state/change.go"}
+// mayKnowNewLevels lists the files of package state that encode, refuse or reach the levels from 7 on. No rule reads
+// those: an entry carries its own meaning.
+var mayKnowNewLevels = []string{
+	"internal/state/raise.go", "internal/state/raise7.go", "internal/state/raise8.go", "internal/state/schema.go", "internal/state/change.go",
+	"internal/state/roster/roster.go",
+}
 
 var (
-	numberedLevel = regexp.MustCompile(`^level\.(One|Two|Three|Four|Five|Six|Seven)$`)
+	numberedLevel = regexp.MustCompile(`^level\.(One|Two|Three|Four|Five|Six|Seven|Eight)$`)
+	newLevel      = regexp.MustCompile(`\blevel\.(Seven|Eight)\b`)
 	// The engine has a level as a plain number.
 	plainLevel = regexp.MustCompile(`^level$|\.Level\(\)$`)
 	plainLimit = regexp.MustCompile(`^(\w+\.)?[a-zA-Z]+[a-z]Level$|^[1-9]$`)
@@ -81,8 +86,8 @@ func TestOnlyTheListedFilesCompareLevels(t *testing.T) {
 		if found := levelsCompared(t, source); len(found) > 0 && !listed {
 			t.Errorf("%s has %q: see mayCompareLevels", name, found)
 		}
-		if strings.HasPrefix(name, "internal/state/") && strings.Contains(source, "level.Seven") && !slices.Contains(mayKnowLevel7, name) {
-			t.Errorf("%s names level 7: give the rule a field of its command instead", name)
+		if strings.HasPrefix(name, "internal/state/") && newLevel.MatchString(source) && !slices.Contains(mayKnowNewLevels, name) {
+			t.Errorf("%s names level 7 or 8: give the rule a field of its command instead", name)
 		}
 	}
 }
@@ -106,7 +111,7 @@ func TestEachFormOfComparingLevelsIsSeen(t *testing.T) {
 // The rest of the manual describes the product as it is, for a reader who has never run an earlier release.
 func TestOnlyThePagesOnUpgradesNameALevelOrARelease(t *testing.T) {
 	mayName := []string{"docs/operating/upgrade.md", "docs/internals/levels.md", "docs/reference/formats.md"}
-	named := regexp.MustCompile(`(?i)\blevels? \d|\b(first|second|third|fourth|fifth|sixth|two|four) releases?\b|\b(fdb6678|9824077|e50b777|79c5c2f|13e2537|b27aac5)`)
+	named := regexp.MustCompile(`(?i)\blevels? \d|\b(first|second|third|fourth|fifth|sixth|two|four) releases?\b|\b(fdb6678|9824077|e50b777|79c5c2f|13e2537|b27aac5|ad291e1)`)
 	for _, page := range files(t, "*.md") {
 		if found := named.FindAllString(read(t, page), -1); len(found) > 0 && strings.HasPrefix(page, "docs/") && !slices.Contains(mayName, page) {
 			t.Errorf("%s names %q, which belongs in docs/operating/upgrade.md", page, found)

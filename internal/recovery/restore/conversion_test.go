@@ -41,7 +41,7 @@ func TestARestoreConvertsAnOldBackupAndFinishesNoUpgrade(t *testing.T) {
 			check(t, err)
 		}
 		r = r.restore(t, request)
-		if r.shows(t, 1); r.State.Level() != level.Served {
+		if r.shows(t, 1); r.State.Level() != max(old, level.Served) {
 			t.Errorf("level %d is restored at level %d", old, r.State.Level())
 		}
 	}

@@ -432,7 +432,7 @@ func TestADeleteKeepsItsPointsThroughARestoreAtLevel6AndTheWayForward(t *testing
 		}
 		r.checkpoint(t)
 	}
-	if r.State.Level() != level.Seven || r.report.Deletes[0].Record.Named != "hours" {
+	if r.State.Level() != level.Newest || r.report.Deletes[0].Record.Named != "hours" {
 		t.Errorf("the way forward ends at level %d, with %+v", r.State.Level(), r.report.Deletes)
 	}
 }

@@ -85,7 +85,7 @@ func (s Maintenance) askForRecord(ctx context.Context, idText string, order *log
 }
 
 func savedWithNoRecord(view *state.View, id model.ID) bool {
-	if view.Roster().Raised == 0 { // Every order has had one.
+	if view.Roster().RecordedAfter() == 0 { // Every order has had one.
 		return false
 	}
 	for order := range view.Jobs().Orders() {

@@ -12,7 +12,7 @@ import (
 
 // certifyOldData refuses until all that levels below 6 have left is known to be sound.
 func (s Cluster) certifyOldData(ctx context.Context) error {
-	if view := s.node.Replica().View(); view.Level() == level.Newest || !view.MayHoldOldData() {
+	if view := s.node.Replica().View(); view.Level() >= level.Seven || !view.MayHoldOldData() {
 		return nil
 	}
 	obstacles, err := s.node.CertifyOldData(ctx)

@@ -52,7 +52,7 @@ func (s Maintenance) Erase(ctx context.Context, req *connect.Request[api.EraseRe
 func (s Maintenance) beforeUndo(ctx context.Context, order *logpb.Order) (*state.View, error) {
 	view, err := s.beforeOrder(ctx, order)
 	if err == nil && view.Level() < level.Seven {
-		return nil, model.Refuse(model.Precondition, "at level %d this build has no undo window, and takes every order for final. Only the last release can undo one there, within the delete grace: see `keelson upgrade`", view.Level())
+		return nil, model.Refuse(model.Precondition, "at level %d this build has no undo window, and takes every order for final. Only release b27aac5c can undo one there, within the delete grace: see `keelson upgrade`", view.Level())
 	}
 	return view, err
 }
@@ -114,6 +114,6 @@ func (s Maintenance) askForWindow(ctx context.Context, idText string, order *log
 		}
 	}
 	id, _ := api.ParseID("id", idText)
-	order.Revocable = !erase && view.Level() >= level.Seven && !view.AnsweredBefore(id, view.Roster().Raised)
+	order.Revocable = !erase && view.Level() >= level.Seven && !view.AnsweredBefore(id, view.Roster().RecordedAfter())
 	return nil
 }

@@ -269,7 +269,9 @@ type Roster struct {
 	// From level 5.
 	Gaps []*Gap `protobuf:"bytes,14,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// From level 6.
-	ReachedFive   uint64 `protobuf:"varint,15,opt,name=reached_five,json=reachedFive,proto3" json:"reached_five,omitempty"`
+	ReachedFive uint64 `protobuf:"varint,15,opt,name=reached_five,json=reachedFive,proto3" json:"reached_five,omitempty"`
+	// From level 8.
+	ReachedSeven  uint64 `protobuf:"varint,16,opt,name=reached_seven,json=reachedSeven,proto3" json:"reached_seven,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -405,6 +407,13 @@ func (x *Roster) GetGaps() []*Gap {
 func (x *Roster) GetReachedFive() uint64 {
 	if x != nil {
 		return x.ReachedFive
+	}
+	return 0
+}
+
+func (x *Roster) GetReachedSeven() uint64 {
+	if x != nil {
+		return x.ReachedSeven
 	}
 	return 0
 }
@@ -1024,7 +1033,7 @@ const file_keelson_log_v1_roster_proto_rawDesc = "" +
 	"\x05after\x18\x14 \x01(\x03R\x05after\"5\n" +
 	"\aRetired\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
-	"\breplaced\x18\x02 \x01(\bR\breplaced\"\xc6\x04\n" +
+	"\breplaced\x18\x02 \x01(\bR\breplaced\"\xeb\x04\n" +
 	"\x06Roster\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +
@@ -1043,7 +1052,8 @@ const file_keelson_log_v1_roster_proto_rawDesc = "" +
 	"priorities\x18\r \x03(\v2\x18.keelson.log.v1.PriorityR\n" +
 	"priorities\x12'\n" +
 	"\x04gaps\x18\x0e \x03(\v2\x13.keelson.log.v1.GapR\x04gaps\x12!\n" +
-	"\freached_five\x18\x0f \x01(\x04R\vreachedFive\"E\n" +
+	"\freached_five\x18\x0f \x01(\x04R\vreachedFive\x12#\n" +
+	"\rreached_seven\x18\x10 \x01(\x04R\freachedSeven\"E\n" +
 	"\x03Gap\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x14\n" +

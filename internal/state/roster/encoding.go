@@ -13,7 +13,7 @@ import (
 func (r Roster) Proto() *logpb.Roster {
 	p := &logpb.Roster{
 		Cluster: r.Cluster, Epoch: r.Epoch, ExpectWriters: uint32(r.ExpectWriters),
-		Formed: r.Formed, Reconfigured: r.Reconfigured, Level: r.Level.Stored(), Raised: r.Raised, ReachedFive: r.reachedFive,
+		Formed: r.Formed, Reconfigured: r.Reconfigured, Level: r.Level.Stored(), Raised: r.Raised, ReachedFive: r.reachedFive, ReachedSeven: r.reachedSeven,
 		Events: eventsProto(r.Events), Lost: eventsProto(r.Lost), Priorities: r.Priorities, Gaps: r.Gaps,
 	}
 	for _, m := range r.Members {
@@ -33,7 +33,7 @@ func FromProto(p *logpb.Roster) (Roster, error) {
 	r := Roster{
 		Cluster: p.GetCluster(), Epoch: p.GetEpoch(), ExpectWriters: int(p.GetExpectWriters()),
 		Formed: p.GetFormed(), Reconfigured: p.GetReconfigured(),
-		Level: level.FromStored(p.GetLevel()), Raised: p.GetRaised(), reachedFive: p.GetReachedFive(),
+		Level: level.FromStored(p.GetLevel()), Raised: p.GetRaised(), reachedFive: p.GetReachedFive(), reachedSeven: p.GetReachedSeven(),
 		Events: eventsFromProto(p.GetEvents()), Lost: eventsFromProto(p.GetLost()), Priorities: p.GetPriorities(), Gaps: p.GetGaps(),
 	}
 	if err := r.Level.Check(); err != nil {

@@ -106,7 +106,9 @@ type Roster struct {
 	// Raised is the log index at which the level last rose, or zero.
 	Raised uint64
 	// reachedFive is ArchivedAfter, from level 6. Up to level 5 Raised says that.
-	reachedFive   uint64
+	reachedFive uint64
+	// reachedSeven is RecordedAfter, from level 8.
+	reachedSeven  uint64
 	ExpectWriters int
 	// Formed turns true, for good, once ExpectWriters vote. No client's change is accepted before.
 	Formed bool
@@ -145,6 +147,9 @@ func (r Roster) RaisedTo(to level.Level, index uint64) Roster {
 	case to >= level.Six:
 		r.reachedFive = index
 	}
+	if r.Level >= level.Seven {
+		r.reachedSeven = r.RecordedAfter()
+	}
 	r.Level, r.Raised = to, index
 	return r
 }
@@ -156,6 +161,15 @@ func (r Roster) ArchivedAfter() uint64 {
 		return r.Raised
 	}
 	return r.reachedFive
+}
+
+// RecordedAfter returns the index of the raise from which a cluster of level 7 or above has recorded what its orders
+// take, and has let them be undone. It is zero if its epoch began so.
+func (r Roster) RecordedAfter() uint64 {
+	if r.Level < level.Eight {
+		return r.Raised
+	}
+	return r.reachedSeven
 }
 
 func (r Roster) find(id uint64) (int, bool) {

@@ -28,6 +28,7 @@ func Releases() []Release {
 	return []Release{
 		{"fdb667862151", level.One}, {"9824077e0a7e", level.Two}, {"e50b777a8800", level.Three},
 		{"79c5c2f55a50", level.Four}, {"13e2537c5dba", level.Five}, {"b27aac5c602d", level.Six},
+		{"ad291e16fbb3", level.Seven},
 	}
 }
 

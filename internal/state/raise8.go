@@ -1,0 +1,9 @@
+package state
+
+import "github.com/tidewell-grid/keelson/internal/level"
+
+// raiseToEight puts right, once, what level 7 has left wrong in a state, where that can be told.
+func (s *State) raiseToEight() {
+	s.roster = s.roster.RaisedTo(level.Eight, s.position.Index)
+	s.jobs.SetLevel(level.Eight)
+}
