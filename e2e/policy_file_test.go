@@ -34,6 +34,7 @@ func TestAPolicyFileIsAppliedBehindTheGuardRailsAndUndone(t *testing.T) {
 	apply("tables: [{name: wind}]").expect(t, 1, "cleared", "--yes")
 	apply("tables: [{name: wind, retention: 1h, rollups: [{into: wind_1d, window: 1d, integral: [power]}]}]").expect(t, 1, "large change")
 	apply("tables: [{name: wind, rollups: [{into: wind_1d, window: 1d}]}]").expect(t, 1, "stops keeping an integral")
+	apply("tables: [{name: wind, rollups: [{into: wind_1d, window: 1d, integral: [power, Power]}]}]").expect(t, 1, `wind has no field "Power"`, "--yes")
 	apply(before).expect(t, 0, "The cluster has the policies of the file")
 	apply("tables: [{name: sun, retention: 1h}]", "--dry-run").expect(t, 0, "~ sun: keep 1h, in place of keep 9d")
 	apply("tables: [{name: sun, retention: 1h, rollups: [{into: wind, window: 1h}]}]").expect(t, 1, "Applied 0 of 2 changes")

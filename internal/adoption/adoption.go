@@ -64,7 +64,7 @@ func (a *Adoption) Run(ctx context.Context, report func(*api.AdoptResponse) erro
 	if err != nil {
 		return err
 	}
-	if err := checkNotBeingEmptied(view, a.Table); err != nil {
+	if err := view.CheckNotBeingEmptied(a.Table); err != nil {
 		return err
 	}
 	r := a.newRun(view)

@@ -130,7 +130,7 @@ func (c *commits) judge(name string) verdict {
 		return refusal(c.unreadable.Error())
 	case c.superseded != "" && c.names(name):
 		return refusal(fmt.Sprintf("a job of Spark's has removed %q, whose rows the table still has, so they would count twice: "+
-			"take each such file out with `keelson drop-file --damaged`, or, if no other rows share its times, `keelson delete` all of those", c.superseded))
+			"take each such file out with `keelson drop-file --damaged`, or, if no other rows share its times, `keelson delete --erase` all of those", c.superseded))
 	case c.added[name] && !c.removed[name]:
 		return verdict{}
 	case c.removed[name], c.knowsJobOf(name):

@@ -9,11 +9,9 @@ import (
 	"sync"
 
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/erasures"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
-	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -143,20 +141,6 @@ func (k *known) addReleased(t garbage.Tombstone, past past) {
 }
 
 func ownFolder(view *state.View) string { return garbage.Folder(view.Roster().Cluster) }
-
-// checkNotBeingEmptied refuses while the table's files are listed, though their rows are gone.
-func checkNotBeingEmptied(view *state.View, table string) error {
-	for _, erasure := range view.Jobs().OpenErasures() {
-		switch d := erasure.Delete; {
-		case erasure.Table != table || !erasures.Empties(d):
-		case tables.IsRevocable(d):
-			return model.Refuse(model.Precondition, "table %q keeps its files while the order at index %d can be undone: make that final with `keelson job deletes --erase %[2]d`, or adopt into another table", table, d.Index)
-		default:
-			return model.Refuse(model.Overloaded, "table %q is still being emptied by a drop or a delete: see `keelson job deletes`", table)
-		}
-	}
-	return nil
-}
 
 func (k *known) add(key, table string, s standing) {
 	alias, adopted := model.ParseAlias(key)

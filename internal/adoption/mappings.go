@@ -69,7 +69,7 @@ func inOnlyOne(a, b []string) []string {
 	return slices.DeleteFunc(slices.Concat(a, b), func(name string) bool { return slices.Contains(a, name) && slices.Contains(b, name) })
 }
 
-const toReadOtherwise = "to read it otherwise, drop the table, but first copy to other keys any originals that were handed over, which a drop deletes"
+const toReadOtherwise = "to read it otherwise, drop the table with --erase, but first copy to other keys any originals that were handed over, which a drop deletes"
 
 // judgeMapping is for an object whose rows the table has.
 func (k *known) judgeMapping(file model.ID, c *candidate) verdict {

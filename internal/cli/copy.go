@@ -84,7 +84,7 @@ func (c *backupsCopy) Run(ctx context.Context, s *session) error {
 }
 
 func (c *backupsCopy) incomplete(cause error) error {
-	return fmt.Errorf("the copy is not complete, so drop the table %q and copy it again: %w", c.Into, cause)
+	return fmt.Errorf("the copy is not complete, so drop the table %q with --erase, and copy it again: %w", c.Into, cause)
 }
 
 // copiedFile is the span of a file that was copied, and the index through which it has had the deletes.

@@ -56,20 +56,26 @@ func (f *detailFlags) forgotten() *api.Details {
 
 // noteUnknownFields shows a misspelt name now, and not once the points have gone. The order is saved, so nothing here may fail it.
 func (f *detailFlags) noteUnknownFields(ctx context.Context, s *session, table string) {
-	if f.details() == nil {
-		return
+	for _, field := range unknownFields(ctx, s, table, f.details()) {
+		fmt.Fprintf(s.Err, "%s has no field %q so far. If that is misspelt, give the right name, and this one to --forget.\n", table, field)
+	}
+}
+
+// unknownFields returns those that some details name, and that a table lacks although it has others. An embedded
+// database may answer no InfluxQL, so a failure finds none.
+func unknownFields(ctx context.Context, s *session, table string, details *api.Details) []string {
+	if details == nil {
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
 	results, _, _ := s.InfluxQL(ctx, "SHOW FIELD KEYS FROM "+influxql.QuoteIdent(table), model.Freshness{})
 	if len(results) == 0 || len(results[0].Series) == 0 {
-		return
+		return nil
 	}
-	named := slices.Concat(f.Integral, f.States, f.Percentiles)
+	named := slices.Concat(details.Integral, details.States, details.Percentiles)
 	slices.Sort(named)
-	for _, field := range slices.Compact(named) {
-		if !slices.ContainsFunc(results[0].Series[0].Values, func(row []any) bool { return row[0] == field }) {
-			fmt.Fprintf(s.Err, "%s has no field %q so far. If that is misspelt, give the right name, and this one to --forget.\n", table, field)
-		}
-	}
+	return slices.DeleteFunc(slices.Compact(named), func(field string) bool {
+		return slices.ContainsFunc(results[0].Series[0].Values, func(row []any) bool { return row[0] == field })
+	})
 }

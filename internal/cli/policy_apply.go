@@ -33,6 +33,8 @@ func (policyApply) Help() string {
 type applied struct {
 	policyEdit
 	impact *api.Impact
+	// unknown holds the fields that get a detail, and that the table has not had so far.
+	unknown []string
 	// index is zero until the order is known to be saved.
 	index    uint64
 	undoable bool
@@ -103,6 +105,7 @@ func (c *policyApply) warning(steps []applied) string {
 	warnIf(func(a applied) bool { return a.wanted == nil && a.old.GetInto() != "" }, "A rollup that is cleared counts no more points, and they expire without it.")
 	warnIf(func(a applied) bool { return a.phase == settingRollups && a.forgotten() != nil },
 		"A rollup stops keeping an integral, states or percentiles, which nothing can recover once the points have expired.")
+	warnIf(func(a applied) bool { return len(a.unknown) > 0 }, "A detail names a field that its table lacks. If that is misspelt, nothing can recover it once the points have expired.")
 	warnIf(func(a applied) bool { return a.shortens() && strings.Contains(a.table, wildcard) },
 		"New tables get a shorter retention from a pattern, and no undo takes that from them.")
 	warnIf(func(a applied) bool { return a.phase == clearingPatterns }, "The new tables of a pattern that has no policy left get those of any shorter one.")
@@ -147,8 +150,9 @@ func eachStep(steps []applied, do func(*applied) error) error {
 	return group.Wait()
 }
 
-// rehearse measures what a retention would take.
+// rehearse measures what a retention would take, and looks for the fields of new details.
 func (a *applied) rehearse(ctx context.Context, s *session) error {
+	a.unknown = unknownFields(ctx, s, a.table, without(a.wanted.GetDetails(), a.old.GetDetails()))
 	if !a.shortens() {
 		return nil
 	}
@@ -185,6 +189,9 @@ func printDifference(out io.Writer, steps []applied, unlisted int) {
 		} else {
 			fmt.Fprintln(out, step)
 		}
+		for _, field := range step.unknown {
+			fmt.Fprintf(out, "  %s has no field %q so far.\n", printable(step.table), field)
+		}
 	}
 	if len(steps) == 0 {
 		fmt.Fprintln(out, "The cluster has the policies of the file.")
@@ -209,10 +216,6 @@ func printSteps(out io.Writer, steps []applied) {
 
 // offerUndoOfAll names those of some orders that can be undone. They are saved, so nothing here may fail them.
 func offerUndoOfAll(ctx context.Context, s *session, saved []applied) {
-	if len(saved) > tables.MaxUndone {
-		fmt.Fprintln(s.Err, "If that was a mistake, apply the earlier file. The rows that a shorter retention hides return until its order is final.")
-		return
-	}
 	// Such an order has changed nothing, and its index is an earlier one's.
 	saved = slices.DeleteFunc(saved, func(step applied) bool { return step.index == step.old.GetIndex() })
 	_ = eachStep(saved, func(step *applied) error {
@@ -238,7 +241,13 @@ func printUndo(out io.Writer, saved []applied) {
 		return
 	}
 	slices.Sort(indexes)
-	fmt.Fprintf(out, "If that was a mistake, run `keelson undo %s`.\n", strings.ReplaceAll(strings.Trim(fmt.Sprint(indexes), "[]"), " ", ","))
+	var commands []string
+	for len(indexes) > 0 { // The newest come first, since they may build on the others.
+		first := max(0, len(indexes)-tables.MaxUndone)
+		commands = append(commands, "`keelson undo "+strings.ReplaceAll(strings.Trim(fmt.Sprint(indexes[first:]), "[]"), " ", ",")+"`")
+		indexes = indexes[:first]
+	}
+	fmt.Fprintf(out, "If that was a mistake, run %s.\n", strings.Join(commands, ",\nand then "))
 	for _, step := range left {
 		fmt.Fprintf(out, "That does not take back: %s\n", step)
 	}

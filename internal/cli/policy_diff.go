@@ -119,7 +119,7 @@ func (t fileTable) policies() (all []*api.Policy) {
 	for _, r := range t.Rollups {
 		p := &api.Policy{Kind: "rollup", Table: t.Name, Into: r.Into, Window: durationpb.New(time.Duration(r.Window)), Delay: durationpb.New(time.Duration(r.Delay)), Spec: r.Spec, Details: r.details()}
 		if r.From != nil {
-			p.From = timestamppb.New(*r.From)
+			p.From = timestamppb.New(r.From.Time)
 		}
 		all = append(all, p)
 	}

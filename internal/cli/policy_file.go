@@ -34,15 +34,15 @@ type fileTable struct {
 }
 
 type fileRollup struct {
-	Into   string     `json:"into" yaml:"into"`
-	Window fileSpan   `json:"window" yaml:"window"`
-	Delay  fileSpan   `json:"delay,omitempty" yaml:"delay,omitempty"`
-	From   *time.Time `json:"from,omitempty" yaml:"from,omitempty"`
-	Spec   string     `json:"spec,omitempty" yaml:"spec,omitempty"`
+	Into   string    `json:"into" yaml:"into"`
+	Window fileSpan  `json:"window" yaml:"window"`
+	Delay  fileSpan  `json:"delay,omitempty" yaml:"delay,omitempty"`
+	From   *fileTime `json:"from,omitempty" yaml:"from,omitempty"`
+	Spec   string    `json:"spec,omitempty" yaml:"spec,omitempty"`
 
-	Integral    []string `json:"integral,omitempty" yaml:"integral,omitempty,flow"`
-	States      []string `json:"states,omitempty" yaml:"states,omitempty,flow"`
-	Percentiles []string `json:"percentiles,omitempty" yaml:"percentiles,omitempty,flow"`
+	Integral    fileFields `json:"integral,omitempty" yaml:"integral,omitempty,flow"`
+	States      fileFields `json:"states,omitempty" yaml:"states,omitempty,flow"`
+	Percentiles fileFields `json:"percentiles,omitempty" yaml:"percentiles,omitempty,flow"`
 }
 
 // details returns nil for none.
@@ -66,6 +66,30 @@ func (d *fileSpan) UnmarshalYAML(node *yaml.Node) error {
 	return nil
 }
 
+// fileTime is a time as the flags take it. It is never relative to now, since each apply would then differ from the last.
+type fileTime struct{ time.Time }
+
+func (t *fileTime) UnmarshalYAML(node *yaml.Node) (err error) {
+	text := strings.TrimSpace(node.Value)
+	if t.Time, err = parseTime(text, time.Now()); err != nil {
+		return fmt.Errorf("line %d: %w", node.Line, err)
+	}
+	if other, _ := parseTime(text, time.Time{}); !other.Equal(t.Time) {
+		return fmt.Errorf("line %d: %q would be another time in each apply: give a date", node.Line, text)
+	}
+	return nil
+}
+
+// fileFields are names of fields. YAML would leave out one that it reads as no value, such as null.
+type fileFields []string
+
+func (f *fileFields) UnmarshalYAML(node *yaml.Node) error {
+	if err := node.Decode((*[]string)(f)); err != nil || len(*f) == len(node.Content) {
+		return err
+	}
+	return fmt.Errorf("line %d: the list has an empty entry, or a name such as null that needs quotes", node.Line)
+}
+
 // readPolicyFile refuses what it does not know, since a misspelt key would otherwise clear a policy.
 func readPolicyFile(text io.Reader) (file policyFile, _ error) {
 	decoder := yaml.NewDecoder(text)
@@ -73,11 +97,15 @@ func readPolicyFile(text io.Reader) (file policyFile, _ error) {
 	if err := decoder.Decode(&file); err != nil && !errors.Is(err, io.EOF) {
 		return file, errors.New(yamlWords.Replace(err.Error()))
 	}
-	var more any
-	if err := decoder.Decode(&more); more != nil || err != nil && !errors.Is(err, io.EOF) {
-		return file, errors.New("it has a second document after ---: put all tables into one list")
+	for {
+		var more any
+		switch err := decoder.Decode(&more); {
+		case errors.Is(err, io.EOF):
+			return file, file.validate()
+		case err != nil || more != nil:
+			return file, errors.New("it has a second document after ---: put all tables into one list")
+		}
 	}
-	return file, file.validate()
 }
 
 // yamlWords turns the names of this program's types into what a user can act on.
@@ -170,7 +198,7 @@ func fileRollupOf(p *api.Policy) fileRollup {
 	r := fileRollup{Into: p.Into, Window: fileSpan(p.Window.AsDuration()), Delay: fileSpan(p.Delay.AsDuration()), Spec: p.Spec}
 	r.Integral, r.States, r.Percentiles = p.Details.GetIntegral(), p.Details.GetStates(), p.Details.GetPercentiles()
 	if p.From != nil {
-		r.From = new(p.From.AsTime())
+		r.From = &fileTime{p.From.AsTime()}
 	}
 	return r
 }

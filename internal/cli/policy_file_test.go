@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 )
 
 // listingOf is what a cluster lists once it has the policies of a file.
@@ -41,7 +43,7 @@ func TestAnExportDiffersFromNothing(t *testing.T) {
 	for i, name := range []string{"*", "null", "007", "yes", "a: b", "#c", " padded ", `"quoted"`, "Ünï", "1e3", "2026-01-01", "- x"} {
 		from := time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
 		file.Tables = append(file.Tables, fileTable{Name: name, Retention: new(fileSpan(day*time.Duration(i) + 1500*time.Millisecond)), Stripe: name, Rollups: []fileRollup{
-			{Into: name + " ", Window: fileSpan(90 * time.Minute), Delay: fileSpan(i), From: &from, Integral: []string{name, "kw"}, States: []string{name}, Percentiles: []string{"a, b"}, Spec: "SELECT 1\n  FROM x \n"},
+			{Into: name + " ", Window: fileSpan(90 * time.Minute), Delay: fileSpan(i), From: &fileTime{from}, Integral: []string{name, "kw"}, States: []string{name}, Percentiles: []string{"a, b"}, Spec: "SELECT 1\n  FROM x \n"},
 		}})
 	}
 	var text bytes.Buffer
@@ -90,6 +92,10 @@ func TestAFaultyPolicyFileIsRefusedWithItsCause(t *testing.T) {
 		"tables: []\n---\ntables: [{name: a}]": "second document",
 		"tables: [{name: a, rollups: [{into: b, window: 1m, integral: kw}]}]":                                             "in brackets",
 		"tables: [{name: a, rollups: [{into: b, window: 1m}]}, {name: b, rollups: [{into: c, window: 1h, states: [s]}]}]": "inherit",
+		"tables: []\n---\n---\n---\ntables: [{name: a}]":                                                                  "second document",
+		"tables: [{name: a, rollups: [{into: b, window: 1m, states: [on, null]}]}]":                                       "needs quotes",
+		"tables: [{name: a, rollups: [{into: b, window: 1m, from: now-1h}]}]":                                             "line 1: \"now-1h\" would be another time",
+		"tables: [{name: a, rollups: [{into: b, window: 1m, from: 4.3.2026}]}]":                                           "line 1: \"4.3.2026\" is not a time",
 		"tables: []\n---\n- name: a":                        "second document",
 		"tables: [{name: a, retention: 1d, retention: 2d}]": "already defined",
 		"tables: [{name: a, rollups: [{into: b}]}]":         "needs into and window",
@@ -102,10 +108,10 @@ func TestAFaultyPolicyFileIsRefusedWithItsCause(t *testing.T) {
 }
 
 func BenchmarkExportReadAndDiff(b *testing.B) {
-	for _, tables := range []int{10, 100_000} {
-		b.Run(fmt.Sprint(tables, "-tables"), func(b *testing.B) {
+	for _, size := range []int{10, 100_000} {
+		b.Run(fmt.Sprint(size, "-tables"), func(b *testing.B) {
 			listed := &api.ListPoliciesResponse{}
-			for i := range tables {
+			for i := range size {
 				name, hour := fmt.Sprint("wind", i), durationpb.New(time.Hour)
 				listed.Policies = append(listed.Policies, &api.Policy{Table: name, Keep: hour}, &api.Policy{Table: name, Into: name + "_1h", Window: hour})
 			}
@@ -128,5 +134,30 @@ func TestAnApplyNamesTheChangesThatItsUndoLeaves(t *testing.T) {
 	printUndo(&out, []applied{{policyEdit: edits[0], index: 7}, {policyEdit: edits[1], index: 8, undoable: true}})
 	if got := out.String(); !strings.Contains(got, "`keelson undo 8`") || !strings.Contains(got, "does not take back: + a: every 1h into b") {
 		t.Errorf("got:\n%s", got)
+	}
+}
+
+func TestAPolicyFileTakesTheTimesOfTheFlag(t *testing.T) {
+	for _, form := range []string{"2026-03-04 14:30", "2026-03-04", "2026-03-04T14:30:00", "2026-03-04 14:30:00Z", "2026-03-04 14:30:00+01:00"} {
+		want, _ := parseTime(form, time.Now())
+		for _, quote := range []string{"", `"`} {
+			file := mustRead(t, "tables:\n- name: a\n  rollups:\n  - into: b\n    window: 1h\n    from: "+quote+form+quote)
+			if got := file.Tables[0].Rollups[0].From; !got.Equal(want) {
+				t.Errorf("%s is read as %v", form, got)
+			}
+		}
+	}
+}
+
+func TestAnApplyOfAnySizeOffersToUndoItAllNewestFirst(t *testing.T) {
+	saved := make([]applied, tables.MaxUndone+2)
+	for i := range saved {
+		saved[i] = applied{index: uint64(i + 1), undoable: true}
+	}
+	var out strings.Builder
+	printUndo(&out, saved)
+	commands := regexp.MustCompile(`keelson undo ([\d,]+)`).FindAllStringSubmatch(out.String(), -1)
+	if len(commands) != 2 || strings.Count(commands[0][1], ",") != tables.MaxUndone-1 || commands[1][1] != "1,2" {
+		t.Errorf("got:\n%s", &out)
 	}
 }

@@ -68,7 +68,7 @@ func (all tables) named(name string) *Table {
 }
 
 func (all tables) addFiles(view *state.View) {
-	for size := range view.Catalog().Sizes(0) {
+	for size := range view.Catalog().Sizes(0, func(string) uint64 { return 0 }) {
 		t := all.named(size.Table)
 		t.Hidden = hiddenBytes(view, size.Table)
 		t.Live = size.Bytes - t.Hidden

@@ -54,7 +54,7 @@ func (o *Original) CheckNullFolders(nullIsValue []string) error {
 	for _, tag := range o.reader.foreign.DisputedTags {
 		if slices.Contains(nullIsValue, tag) {
 			return fmt.Errorf("its folder spells a null of the tag %q as NULL, which an earlier release has put into this table as a value, so one series would become two: "+
-				"drop the table and adopt all of its files again, but first copy to other keys any that were handed over", tag)
+				"drop the table with --erase and adopt all of its files again, but first copy to other keys any that were handed over", tag)
 		}
 	}
 	return nil

@@ -31,7 +31,7 @@ func (r Recovery) CopyFiles(ctx context.Context, req *connect.Request[api.CopyFi
 		return nil, err
 	}
 	if view.Answered(id) { // New copies could not be committed under this id, and what became of the first is not known here.
-		return nil, model.Refuse(model.Conflict, "the id %s has been used; drop the table %q, and copy it again", id, req.Msg.Into)
+		return nil, model.Refuse(model.Conflict, "the id %s has been used; drop the table %q with --erase, and copy it again", id, req.Msg.Into)
 	}
 	if req.Msg.First {
 		if err := r.checkNew(ctx, req.Msg.Into); err != nil {
@@ -117,7 +117,7 @@ func parseCopy(req *api.CopyFilesRequest) (id model.ID, files []model.File, span
 // could expire them or refuse them.
 func checkNew(view *state.View, table string) error {
 	for range view.Files(model.Selection{Table: table, Span: model.AllTime()}) {
-		return model.Refuse(model.Precondition, "table %q has files; copy into a new table", table)
+		return cmp.Or[error](view.CheckNotBeingEmptied(table), model.Refuse(model.Precondition, "table %q has files; copy into a new table", table))
 	}
 	if view.Jobs().InRollup(table) || view.Jobs().Table(table).Retention != nil {
 		return model.Refuse(model.Precondition, "table %q has a policy; copy into a new table", table)

@@ -29,7 +29,8 @@ type sizes struct {
 }
 
 func sizesOf(view *state.View) (s sizes) {
-	all := slices.Collect(view.Catalog().Sizes(view.Clock().Wall + int64(clockSlack)))
+	emptied := view.BeingEmptied()
+	all := slices.Collect(view.Catalog().Sizes(view.Clock().Wall+int64(clockSlack), func(table string) uint64 { return emptied[table].GetIndex() }))
 	slices.SortFunc(all, func(a, b catalog.Size) int {
 		return cmp.Or(cmp.Compare(b.Bytes, a.Bytes), cmp.Compare(a.Table, b.Table))
 	})

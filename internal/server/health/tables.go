@@ -17,7 +17,7 @@ func tableProblems(work *tables.View) (found problems) {
 	}
 	if work.TableCount() >= tableNotice {
 		found.add(manyTables, "%d tables have an origin, a policy or a pending delete. From %d on, a write that names a bucket for a new table is refused. "+
-			"Look for a client that puts ids into its measurements' names, and drop those tables.", work.TableCount(), tables.MaxIngestTables)
+			"Look for a client that puts ids into its measurements' names, and drop those tables with --erase.", work.TableCount(), tables.MaxIngestTables)
 	}
 	return found
 }

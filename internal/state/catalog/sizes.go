@@ -20,11 +20,13 @@ type Size struct {
 }
 
 // Sizes yields, in order, the tables of a whole catalog that have a file. It reads every record once, and builds no file.
-func (v View) Sizes(limit int64) iter.Seq[Size] {
+// No file from before the index that emptiedAt gives for its table counts as the newest.
+func (v View) Sizes(limit int64, emptiedAt func(table string) uint64) iter.Seq[Size] {
 	return func(yield func(Size) bool) {
 		var r Row
 		var table []byte
 		var size Size
+		var emptied uint64
 		for record := range v.Records().Records(packed.Range{}) {
 			if r.read(&record); r.has(v.hidden) {
 				continue
@@ -34,10 +36,11 @@ func (v View) Sizes(limit int64) iter.Seq[Size] {
 					return
 				}
 				table, size = append(table[:0], name...), Size{Table: string(name), Newest: NoTime}
+				emptied = emptiedAt(size.Table)
 			}
 			size.Files++
 			size.Bytes += r.bytes
-			if r.span.Max <= limit {
+			if r.span.Max <= limit && r.seen() >= emptied {
 				size.Newest = max(size.Newest, r.span.Max)
 			}
 		}
