@@ -27,6 +27,9 @@ const (
 // Section is the database and the retention policy of some lines. It is zero if no comment has named them.
 type Section = points.Section
 
+// ErrUnknownSection says why the lines of a Section that is Unknown cannot be saved.
+var ErrUnknownSection = points.ErrUnknownSection
+
 // Piece is a run of whole entries of one section.
 type Piece struct {
 	Section Section
@@ -37,6 +40,8 @@ type Piece struct {
 	Entries int
 	// Malformed is the fault of its first entry, if none is well formed.
 	Malformed error
+	// Unit is that in which one of its times is plausible, if that time lies in early 1970. It is otherwise zero.
+	Unit time.Duration
 
 	// end is the position behind it in the reader's text, and next the cutter there.
 	end  int
@@ -45,6 +50,9 @@ type Piece struct {
 
 // Reader reads an export, which may be compressed with gzip.
 type Reader struct {
+	// Head is what the export says of itself.
+	Head Head
+
 	from   io.Reader
 	cutter points.Cutter
 	// text is the part of the buffer that has not been passed, and begins in the line of this number.
@@ -66,6 +74,7 @@ func NewReader(from io.Reader, precision time.Duration) (*Reader, error) {
 	}
 	err := r.fill()
 	r.text = bytes.TrimPrefix(r.text, []byte("\uFEFF"))
+	r.Head = headOf(r.text)
 	return r, err
 }
 
@@ -87,14 +96,17 @@ func (r *Reader) peek(size, entries int) (Piece, error) {
 		cut, err := next.Cut(r.text, min(size, MaxPieceBytes), entries)
 		switch {
 		case err != nil:
-			return Piece{}, fmt.Errorf("the file seems to be cut short: %w", err)
+			return Piece{}, err
 		case cut.To == len(r.text) && !r.ended && cut.Entries > 1: // Its last entry is too long, and the others go first.
 			entries = cut.Entries - 1
 			continue
 		case cut.To == len(r.text) && !r.ended:
 			return Piece{}, fmt.Errorf("a line is over %d MiB long, so this is not line protocol", lookAhead/2>>20)
 		}
-		piece := Piece{cut.Section, r.text[cut.From:cut.To], r.lineAt(cut.From), cut.Entries, cut.Malformed, cut.To, next}
+		piece := Piece{Section: cut.Section, Text: r.text[cut.From:cut.To], Line: r.lineAt(cut.From), Entries: cut.Entries, Malformed: cut.Malformed, end: cut.To, next: next}
+		if cut.Coarse != 0 {
+			piece.Unit = points.GuessUnit(cut.Coarse)
+		}
 		if piece.Entries > 0 {
 			return piece, nil
 		}
@@ -107,8 +119,8 @@ func (r *Reader) Pass(piece Piece) {
 	r.line, r.text, r.cutter = r.lineAt(piece.end), r.text[piece.end:], piece.next
 }
 
-// SkipTo passes the entries that begin before a line.
-func (r *Reader) SkipTo(line int) error {
+// SkipTo passes the entries that begin before a line, and shows each piece of them to a function, which may end it with an error.
+func (r *Reader) SkipTo(line int, visit func(Piece) error) error {
 	for r.line < line {
 		piece, err := r.peek(MaxPieceBytes, MaxPieceBytes)
 		// Entries and lines are not one to one, so a piece that reaches too far is halved.
@@ -116,6 +128,9 @@ func (r *Reader) SkipTo(line int) error {
 			piece, err = r.peek(MaxPieceBytes, piece.Entries/2)
 		}
 		if err != nil || piece.Line >= line {
+			return err
+		}
+		if err := visit(piece); err != nil {
 			return err
 		}
 		r.Pass(piece)

@@ -51,6 +51,8 @@ func load(r *Reader, size func() int) (taken []point, refused []int, _ error) {
 	}
 }
 
+func ignore(Piece) error { return nil }
+
 func gzipped(text string) string {
 	var zipped bytes.Buffer
 	w := gzip.NewWriter(&zipped)
@@ -91,7 +93,7 @@ func TestEachPointKeepsItsBucketWhereverTheExportIsCut(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if err := r.SkipTo(from); err != nil && !errors.Is(err, io.EOF) {
+		if err := r.SkipTo(from, ignore); err != nil && !errors.Is(err, io.EOF) {
 			t.Fatal(err)
 		}
 		got, refused, err := load(r, func() int { return rapid.IntRange(1, 300).Draw(t, "size") })
@@ -140,7 +142,7 @@ func TestALastLineWithNoLineFeedIsNotSkipped(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := r.SkipTo(2); err != nil {
+	if err := r.SkipTo(2, ignore); err != nil {
 		t.Fatal(err)
 	}
 	if got, _, err := load(r, func() int { return 100 }); err != nil || !slices.Equal(got, []point{{time: 2}}) {

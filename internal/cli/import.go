@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -25,7 +24,7 @@ type importCommand struct {
 	Database  string        `placeholder:"NAME" help:"Load only this database of the export."`
 	Retention string        `placeholder:"NAME" help:"Load only this retention policy of the export."`
 	As        string        `placeholder:"BUCKET" help:"Save the points under this bucket, as DB or DB/RP, in place of their own. A file that names none needs it."`
-	Precision string        `enum:"ns,us,ms,s" default:"ns" placeholder:"UNIT" help:"What the timestamps count: ns, as in every export, or us, ms or s."`
+	Precision string        `enum:",ns,us,ms,s" default:"" placeholder:"UNIT" help:"What the timestamps count: ns, us, ms or s. Without it they count ns, as in every export, and a time in early 1970 stops the load."`
 	FromLine  int           `placeholder:"N" help:"Skip the lines before this one, to go on where a run was broken off."`
 	RetryFor  time.Duration `default:"10m" help:"How long to keep trying while the cluster saves nothing."`
 	remote
@@ -51,9 +50,8 @@ type importRun struct {
 	reader  *export.Reader
 	// size is that of the next piece, and largest as far as that may grow.
 	size, largest int
-	// renamed is the section that is saved under As.
-	renamed *export.Section
-	total   importTotal
+	plan          importPlan
+	total         importTotal
 	// named counts the faults that the writers have described.
 	named int
 }
@@ -80,20 +78,23 @@ func (c *importCommand) Run(ctx context.Context, s *session) error {
 		defer file.Close()
 		from = file
 	}
-	precision, _ := time.ParseDuration("1" + c.Precision) // The flag takes only units.
+	precision, _ := time.ParseDuration("1" + cmp.Or(c.Precision, "ns")) // The flag takes only units.
 	reader, err := export.NewReader(from, precision)
-	if err == nil {
-		err = reader.SkipTo(c.FromLine)
-	}
-	if err != nil && !errors.Is(err, io.EOF) {
+	if err != nil {
 		return err
 	}
 	run := &importRun{importCommand: c, session: s, reader: reader, size: export.MaxPieceBytes, largest: export.MaxPieceBytes}
+	run.plan = importPlan{importCommand: c, head: reader.Head, notes: s.Err}
+	if err := reader.SkipTo(c.FromLine, run.plan.skip); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
 	switch err := run.loadAll(ctx); {
 	case err == nil:
 		return run.report()
 	case run.total.Saved == 0:
 		return err
+	case errors.As(err, new(planError)): // The same command would stop at the same line.
+		return fmt.Errorf("%w\nSo far: %s", err, run.total)
 	default:
 		return fmt.Errorf("%w\nSo far: %s To go on from there, add --from-line %d", err, run.total, reader.Line())
 	}
@@ -109,7 +110,7 @@ func (r *importRun) loadAll(ctx context.Context) error {
 			return nil
 		case err != nil:
 			return err
-		case !r.wants(piece.Section):
+		case !r.plan.wants(piece.Section):
 			r.total.Skipped += piece.Entries
 			r.reader.Pass(piece)
 			saved = time.Now()
@@ -127,22 +128,18 @@ func (r *importRun) loadAll(ctx context.Context) error {
 	}
 }
 
-func (r *importRun) wants(section export.Section) bool {
-	return (r.Database == "" || r.Database == section.Database) && (r.Retention == "" || r.Retention == section.RetentionPolicy)
-}
-
 func (r *importRun) load(ctx context.Context, piece export.Piece) error {
 	// A few bad lines in a section of an export are only refused.
 	if piece.Malformed != nil && r.total.Saved == 0 && (piece.Section.Database == "" || piece.Entries > shownFaults) {
 		return model.Refuse(model.Invalid, "this is not line protocol: line %d: %.200s", piece.Line, printable(piece.Malformed.Error()))
 	}
-	database, policy, err := r.bucketOf(piece)
+	database, policy, err := r.plan.bucketOf(piece)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
-	faults, err := r.session.WriteLines(ctx, client.Lines{Database: database, RetentionPolicy: cmp.Or(policy, "autogen"), Precision: r.Precision, Text: piece.Text})
+	faults, err := r.session.WriteLines(ctx, client.Lines{Database: database, RetentionPolicy: cmp.Or(policy, export.DefaultPolicy), Precision: r.Precision, Text: piece.Text})
 	switch {
 	case err != nil:
 		return err
@@ -160,25 +157,11 @@ func (r *importRun) load(ctx context.Context, piece export.Piece) error {
 	return nil
 }
 
-// bucketOf never gives two sections one bucket, in which their points could overwrite each other.
-func (r *importRun) bucketOf(piece export.Piece) (database, policy string, err error) {
-	section := piece.Section
-	switch {
-	case r.As == "" && section.Database == "":
-		return "", "", model.Refuse(model.Invalid, "no comment names the database of line %d: name its bucket with --as", piece.Line)
-	case r.As == "":
-		return section.Database, section.RetentionPolicy, nil
-	case r.renamed != nil && *r.renamed != section:
-		return "", "", model.Refuse(model.Invalid, "--as takes one bucket, and line %d begins another, of the database %q and the retention policy %q: choose with --database and --retention",
-			piece.Line, section.Database, section.RetentionPolicy)
-	}
-	r.renamed = &section
-	database, policy, _ = strings.Cut(r.As, "/")
-	return database, policy, nil
-}
-
 // prepareRetry returns nil if a piece is to be tried again. It is then smaller, since its size may be why it has failed.
 func (r *importRun) prepareRetry(ctx context.Context, piece export.Piece, failure error, stalled time.Duration) error {
+	if errors.As(failure, new(planError)) {
+		return failure
+	}
 	if errors.Is(failure, client.ErrTooLarge) {
 		if piece.Entries == 1 {
 			return failure
@@ -208,7 +191,7 @@ func (r *importRun) report() error {
 	}
 	switch {
 	case r.total.Saved == 0 && r.total.Refused == 0:
-		return errors.New("the file has no line to load")
+		return errors.New("the file has no line to load" + r.plan.passedOver())
 	case r.total.Saved == 0:
 		return errors.New("every line was refused")
 	case r.named > 0:

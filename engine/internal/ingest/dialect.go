@@ -21,23 +21,26 @@ type dialect struct {
 	// closed is the status for sound lines that a table turns away, and busy for a writer that has no room.
 	closed, busy int
 	body         func(failure) errorBody
+	// final ends the message of a 400.
+	final string
 }
 
 var (
-	// Telegraf drops a batch on any 4xx from version 1, even 429.
+	// Telegraf drops a batch on any 4xx from version 1, even 429. The Java client ignores the status, and sends
+	// a batch again for ever, and nothing behind it, unless the message has one of InfluxDB's phrases.
 	version1 = dialect{
 		"/write", "db", precisions(time.Nanosecond, map[string]time.Duration{"n": time.Nanosecond, "u": time.Microsecond, "µ": time.Microsecond, "m": time.Minute, "h": time.Hour}),
-		http.StatusBadRequest, http.StatusServiceUnavailable, failure.inVersions1And3,
+		http.StatusBadRequest, http.StatusServiceUnavailable, failure.inVersions1And3, "; do not send it again (as for InfluxDB's 'unable to parse')",
 	}
 	version2 = dialect{
 		"/api/v2/write", "bucket", precisions(time.Nanosecond, map[string]time.Duration{}),
-		http.StatusUnprocessableEntity, http.StatusTooManyRequests, failure.inVersion2,
+		http.StatusUnprocessableEntity, http.StatusTooManyRequests, failure.inVersion2, "",
 	}
 	version3 = dialect{
 		"/api/v3/write_lp", "db", precisions(points.Guessed, map[string]time.Duration{
 			"auto": points.Guessed, "nanosecond": time.Nanosecond, "microsecond": time.Microsecond, "millisecond": time.Millisecond, "second": time.Second,
 		}),
-		http.StatusBadRequest, http.StatusTooManyRequests, failure.inVersions1And3,
+		http.StatusBadRequest, http.StatusTooManyRequests, failure.inVersions1And3, "",
 	}
 )
 

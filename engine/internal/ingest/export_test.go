@@ -114,3 +114,28 @@ func TestAWriteThatNamesNoBucketOverwritesNothingOnAWriterThatLags(t *testing.T)
 		t.Errorf("%d %s, and the files %v", reply.Code, reply.Body, n.Files)
 	}
 }
+
+func TestADamagedCommentLetsNoSectionOverwriteAnother(t *testing.T) {
+	t.Parallel()
+	prod, test := section("prod", "autogen", 1), section("test", "autogen", 4)
+	for _, damaged := range []string{
+		"skipped missing file: /wal/_00012.wal" + test, "\t" + test, "\uFEFF" + test, "#" + test, "# writing wal data" + test, `m s="cut` + test,
+		strings.ToLower(test), strings.Replace(test, ":", " ", 1), strings.Replace(test, "\n", "", 1),
+	} {
+		n := newFakeNode()
+		reply := n.PostTo("/write?db=prod", prod+damaged+section("prod", "autogen", 0)+"m g=1 1\n")
+		if !strings.Contains(reply.Body.String(), "comment is damaged") || n.Total(t, "m", "g").Count != 1 {
+			t.Errorf("%q: %d %s", damaged, reply.Code, reply.Body)
+		}
+		if n.PostTo("/write?db=prod", prod+damaged); n.Total(t, "m", "f").Sum != 1 {
+			t.Errorf("%q has overwritten the point before it", damaged)
+		}
+	}
+}
+
+func TestARefusedStringThatQuotesAnExportCostsNoOtherLine(t *testing.T) {
+	n := newFakeNode()
+	if n.Post("logs level=oops,text=\"# CONTEXT-DATABASE:test\" 1\nm f=1 1"); n.Total(t, "m", "f").Count != 1 {
+		t.Error("the second line was not saved")
+	}
+}

@@ -18,8 +18,7 @@ const numberedLines = 10
 
 // linesError says that a request had lines which were refused or flawed, and that the outcome of the others is known.
 //
-// InfluxDB's official clients hide an error from their caller if it says "partial write" or "unable
-// to parse", so no message here does.
+// The clients of InfluxDB 2 hide an error from their caller if it says "partial write" or "unable to parse", so its message does not.
 type linesError struct {
 	points.Batch
 	saved int
@@ -58,6 +57,8 @@ func (e *linesError) fate() string {
 type failure struct {
 	status  int
 	message string
+	// ending follows the message in the answer alone.
+	ending string
 	// lines is nil if the request failed as a whole.
 	lines *linesError
 }
@@ -75,6 +76,9 @@ func (d *dialect) failureOf(err error) failure {
 		f.status = http.StatusBadRequest
 	case reason == model.Overloaded:
 		f.status = d.busy
+	}
+	if f.status == http.StatusBadRequest {
+		f.ending = d.final
 	}
 	return f
 }
@@ -131,7 +135,7 @@ func (f failure) inVersion2() errorBody {
 
 func (f failure) inVersions1And3() errorBody {
 	body := f.account()
-	body.Error = f.message
+	body.Error = f.message + f.ending
 	return body
 }
 

@@ -14,9 +14,9 @@ func noteLines(client context.Context, batch points.Batch) {
 	receipt.Tables = make([]model.TablePoints, 0, len(batch.Counts)+1)
 	rest := model.TablePoints{Saved: batch.Taken, Refused: batch.Refused}
 	for _, count := range batch.Counts {
-		receipt.Tables = append(receipt.Tables, model.TablePoints{Table: count.Table, Saved: count.Taken, Refused: count.Closed, Cause: count.Cause})
+		receipt.Tables = append(receipt.Tables, model.TablePoints{Table: count.Table, Saved: count.Taken, Refused: count.Refused, Cause: count.Cause})
 		rest.Saved -= count.Taken
-		rest.Refused -= count.Closed
+		rest.Refused -= count.Refused
 	}
 	if rest != (model.TablePoints{}) {
 		receipt.Tables = append(receipt.Tables, rest)

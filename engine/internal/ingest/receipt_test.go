@@ -21,8 +21,9 @@ func TestAReceiptCountsEachLineOnceByItsOutcome(t *testing.T) {
 		want         map[string]counts
 		refusal      string
 	}{
-		"saved":   {target: "/write", text: "a f=1 1\na f=1 2\na f=1 3\nb f=1 1\n", want: map[string]counts{"a": {saved: 3}, "b": {saved: 1}}},
-		"in part": {target: "/write", text: "a f=1 1\nbad\n" + long + " f=1 1\n", want: map[string]counts{"a": {saved: 1}, long: {refused: 1}, "": {refused: 1}}, refusal: "line 2"},
+		"saved":     {target: "/write", text: "a f=1 1\na f=1 2\na f=1 3\nb f=1 1\n", want: map[string]counts{"a": {saved: 3}, "b": {saved: 1}}},
+		"in part":   {target: "/write", text: "a f=1 1\nbad\n" + long + " f=1 1\n", want: map[string]counts{"a": {saved: 1}, "": {refused: 2}}, refusal: "line 2"},
+		"malformed": {target: "/write", text: "a f=1 1\na f=x 2\nb,t=u s=text 1\n", want: map[string]counts{"a": {saved: 1, refused: 1}, "b": {refused: 1}}, refusal: "line 2"},
 		"all or none": {
 			target: "/api/v3/write_lp?db=d&accept_partial=false", text: "a f=1 1\nbad\n", want: map[string]counts{"a": {refused: 1}, "": {refused: 1}}, refusal: "line 2",
 		},

@@ -28,10 +28,15 @@ type Piece struct {
 	Entries  int
 	// Malformed is the fault of its first entry, if none is well formed.
 	Malformed error
+	// Coarse is the first time that is only plausible in a coarser unit than nanoseconds, or zero.
+	Coarse int64
 }
 
-// ErrCutShort says that the last line of a text seems to be only the beginning of one.
-var ErrCutShort = errors.New("the last line has no line feed, and its timestamp is missing or short")
+// As nanoseconds, the times from 1973 to 2286 in any coarser unit lie between these, in the first months of 1970.
+const firstCoarse, lastCoarse = 1e8, 1e16
+
+// errCutShort says that the last line of a text seems to be only the beginning of one.
+var errCutShort = errors.New("the file seems to be cut short: the last line has no line feed, and its timestamp is missing or short")
 
 // Cut returns the next piece, of about so many bytes and entries, and goes past it. A piece with no entry holds
 // only comments. It reads as InfluxDB 1 does, whose escapes all exports have.
@@ -42,25 +47,24 @@ func (c *Cutter) Cut(text []byte, size, entries int) (piece Piece, err error) {
 	s := &scanner{text: text, version1: true, export: c.export}
 	s.skipComments(size)
 	piece, c.export = Piece{Section: s.section, From: s.at, To: s.at}, s.export
-	for piece.From < size && s.nextEntry() && !bytes.Contains(text[piece.To:s.at], []byte("CONTEXT-")) {
+	for piece.From < size && s.nextEntry() && s.section == piece.Section && !bytes.Contains(text[piece.To:s.at], []byte("CONTEXT-")) {
 		start := s.at
-		fault := p.line.read(s, p.Precision, time.Time{})
-		if fault == nil && p.wasCut(s, start) {
-			fault = errCut
-		}
+		fault := p.readEntry(s)
 		sound := fault == nil
 		if !sound {
 			p.skipMalformed(s, start)
 		}
 		if sound && s.at == len(text) && text[s.at-1] != '\n' && c.seemsCut(&p.line) {
 			if piece.Entries == 0 {
-				err = ErrCutShort
+				err = errCutShort
 			}
 			return piece, err
 		}
 		if sound {
 			piece.Malformed = nil
-			c.note(&p.line)
+			if c.note(&p.line); piece.Coarse == 0 && firstCoarse <= c.before && c.before < lastCoarse {
+				piece.Coarse = c.before
+			}
 		} else if piece.Entries == 0 {
 			piece.Malformed = explain(text, text[start:s.at], fault)
 		}

@@ -26,6 +26,8 @@ const Guessed time.Duration = 0
 // line is one entry of line protocol, as far as it can be judged by itself. It points into its scanner's memory.
 type line struct {
 	table []byte
+	// named is set if the table's name was read to its end, even though the rest may be malformed.
+	named bool
 	// tags are in order of name, and take seriesBytes to spell.
 	tags        []tag
 	seriesBytes int
@@ -58,7 +60,7 @@ var (
 type unfitError struct{ error }
 
 func (l *line) read(s *scanner, precision time.Duration, now time.Time) (err error) {
-	s.unescaped, s.flaw = s.unescaped[:0], nil
+	s.unescaped, s.flaw, l.named = s.unescaped[:0], nil, false
 	switch l.table, err = s.token(s.grammar().table); {
 	case err != nil:
 		return err
@@ -67,6 +69,7 @@ func (l *line) read(s *scanner, precision time.Duration, now time.Time) (err err
 	case l.table[0] == '#':
 		return errComment
 	}
+	l.named = s.at < len(s.text) && (s.text[s.at] == ',' || s.text[s.at] == ' ')
 	if err := l.readTags(s); err != nil {
 		return err
 	}
@@ -235,21 +238,21 @@ func (l *line) readTime(s *scanner, unit time.Duration, now time.Time) error {
 	}
 	var fits bool
 	if l.time, fits = inNanoseconds(stamp, unit); !fits {
-		return fmt.Errorf("the timestamp is outside %d to %d ns (the precision is %v)", minTime, maxTime, cmp.Or(unit, guessUnit(stamp)))
+		return fmt.Errorf("the timestamp is outside %d to %d ns (the precision is %v)", minTime, maxTime, cmp.Or(unit, GuessUnit(stamp)))
 	}
 	return nil
 }
 
 func inNanoseconds(stamp int64, unit time.Duration) (at int64, fits bool) {
 	if unit == Guessed {
-		unit = guessUnit(stamp)
+		unit = GuessUnit(stamp)
 	}
 	at = stamp * int64(unit)
 	return at, minTime <= at && at <= maxTime && (unit == 1 || at/int64(unit) == stamp)
 }
 
-// guessUnit takes the coarsest unit in which the time is within 158 years of 1970.
-func guessUnit(stamp int64) time.Duration {
+// GuessUnit takes the coarsest unit in which the time is within 158 years of 1970.
+func GuessUnit(stamp int64) time.Duration {
 	unit := time.Second
 	for limit := int64(5e9); unit > time.Nanosecond && (stamp >= limit || stamp <= -limit); limit *= 1000 {
 		unit /= 1000

@@ -7,6 +7,8 @@ import (
 	"math"
 	"strings"
 	"time"
+
+	"github.com/tidewell-grid/keelson/model"
 )
 
 const (
@@ -44,11 +46,16 @@ type Parser struct {
 	batch  Batch
 	tables map[string]*table
 	last   *table
-	line   line
+	// strays holds, by table, the refused lines that have reached no door.
+	strays map[string]*turnedAway
+	// line is the present entry, and ahead a later one that is being tried.
+	line, ahead line
 	// expected is the number of lines for the next new table, and columns counts the tags and columns of all.
 	expected, columns int
 	// counted is the byte of the text up to which its line feeds have been counted.
 	counted int
+	// reread counts the bytes of the text that were read in vain, by which a test bounds the work.
+	reread int
 	progress
 }
 
@@ -69,7 +76,7 @@ type Batch struct {
 	Taken, Refused int
 	// Closed counts the refused lines that were sound, and that a table's door turned away.
 	Closed int
-	// Counts tells of the sound lines by table. That of a text in parts may name a table several times.
+	// Counts tells of the lines by table. That of a text in parts may name a table several times.
 	Counts []TableCount
 	// Flawed counts the lines that were taken, but not just as they were sent.
 	Flawed int
@@ -112,14 +119,12 @@ func (p *Parser) Parse(text []byte) Batch {
 // parse reads entries until the part is full or has so many tables, and returns how far it has come.
 func (p *Parser) parse(text []byte, part Bounds, tables int) (_ Batch, length int) {
 	p.batch, p.tables, p.last, p.columns, p.counted = Batch{Tables: map[string]*Pile{}}, map[string]*table{}, nil, 0, 0
+	p.reread, p.strays = 0, map[string]*turnedAway{}
 	s := &scanner{text: text, version1: p.Version1, export: p.export}
 	end := endOfLineAt(s.text, part.Bytes)
 	for p.batch.Err == nil && s.nextEntry() && s.at < end && len(p.tables) < tables && p.columns < part.Columns {
 		start := s.at
-		err := p.line.read(s, p.Precision, p.Now)
-		if err == nil && p.wasCut(s, start) {
-			err = errCut
-		}
+		err := p.readEntry(s)
 		if err == nil {
 			p.takeSound(s, start, end)
 			continue
@@ -129,13 +134,15 @@ func (p *Parser) parse(text []byte, part Bounds, tables int) (_ Batch, length in
 		if ranOut && s.at-start > len(s.text)-s.at {
 			p.batch.Err = ErrLongEntry
 		}
-		p.refuse(s.text, start, explain(s.text, s.text[start:s.at], err))
+		err = explain(s.text, s.text[start:s.at], err)
+		p.noteStray(err)
+		p.refuse(s.text, start, err)
 		if p.malformed++; p.malformed == maxMalformed && (s.at < len(s.text) || !part.Last) {
 			p.batch.Unread = p.numberAt(s.text, s.at)
 			break
 		}
 	}
-	p.line, p.export = line{}, s.export
+	p.line, p.ahead, p.export = line{}, line{}, s.export
 	p.batch.Counts = p.counts()
 	return p.batch, s.at
 }
@@ -167,7 +174,10 @@ func (p *Parser) enter(section Section) {
 		p.batch.Section = section
 	}
 	p.section, p.batch.Mixed = &section, p.section != nil
-	if p.SectionDoor != nil {
+	switch p.outside = nil; {
+	case section.Unknown:
+		p.outside = ErrUnknownSection
+	case p.SectionDoor != nil:
 		p.outside = p.SectionDoor(section)
 	}
 }
@@ -177,49 +187,6 @@ func (p *Parser) numberAt(text []byte, at int) int {
 	return p.lineFeeds + 1
 }
 
-var errCut = errors.New("a string has no closing quote")
-
-// wasCut reports whether an entry that was just read only seems sound: its string was cut off, and ran on to the
-// quote that opens one which begins with a line break. The rest of that one is then no entry.
-func (p *Parser) wasCut(s *scanner, start int) bool {
-	text, ends := bytes.CutSuffix(bytes.TrimRight(s.text[start:s.at], "\r\n"), []byte(`"`))
-	if !ends || !opensLaterString(text) {
-		return false
-	}
-	return !p.sound(s.text, s.at) && p.sound(s.text, start+bytes.LastIndexByte(text, '\n'))
-}
-
-// skipMalformed goes on behind a malformed entry. A quote on a later line may close that entry's string, or open another
-// after the first was cut off. It is taken to open one only if its line is then sound, and the next quote could not open one in its place.
-// If the text reads both ways, the lines between may be points or a string's contents, and each is counted as refused.
-func (p *Parser) skipMalformed(s *scanner, start int) {
-	ambiguous := false
-	s.skipEntry(start, func(quote int) bool {
-		if !p.sound(s.text, bytes.LastIndexByte(s.text[:quote], '\n')) {
-			return false
-		}
-		rest := &scanner{text: s.text, at: quote + 1}
-		between, _ := rest.token(s.grammar().text) // It is a string of a sound line.
-		bothWays := bytes.HasSuffix(between, []byte("="))
-		ambiguous = ambiguous || bothWays
-		return !bothWays
-	})
-	if ambiguous {
-		p.batch.Refused += furtherLines(s.text[start:s.at])
-	}
-}
-
-// furtherLines counts the lines of an entry that follow its first.
-func furtherLines(entry []byte) int {
-	return bytes.Count(bytes.TrimSuffix(entry, []byte("\n")), []byte("\n"))
-}
-
-// sound reports whether the next entry from a position, if there is one, is well formed.
-func (p *Parser) sound(text []byte, at int) bool {
-	from := &scanner{text: text, at: at, version1: p.Version1}
-	return !from.nextEntry() || new(line).read(from, p.Precision, p.Now) == nil
-}
-
 // explain adds to the fault of an entry what else its sender should know.
 func explain(text, entry []byte, err error) error {
 	switch head := string(text[:min(len(text), 2)]); {
@@ -227,6 +194,8 @@ func explain(text, entry []byte, err error) error {
 		return errors.New("the body is gzip: send it with the header Content-Encoding: gzip")
 	case head == "\xff\xfe" || head == "\xfe\xff" || strings.Count(head, "\x00") == 1:
 		return errors.New("the body seems to be UTF-16: send it as UTF-8")
+	case bytes.HasPrefix(entry, []byte(missingFile)):
+		return errors.New("the export is incomplete, since a file went missing while it was made: stop InfluxDB, and export again")
 	}
 	if more := furtherLines(entry); more > 0 {
 		err = fmt.Errorf("with the next %d lines, which are inside its string: %w", more, err)
@@ -254,11 +223,20 @@ func (p *Parser) name(text []byte, start int, cause error) {
 // ErrTooManyTables says that a text must be read in parts.
 var ErrTooManyTables = fmt.Errorf("the text names over %d tables", MaxTables)
 
-func (p *Parser) take(l *line) error {
-	if p.outside != nil {
+// vet judges what no door need be asked about. Doors and maps get only names of a bounded length.
+func (p *Parser) vet(l *line) error {
+	switch {
+	case p.outside != nil:
 		return p.outside
+	case len(l.table) > model.MaxTableBytes:
+		return model.ValidateTable(string(l.table))
 	}
-	if err := l.checkCarries(p.Required); err != nil {
+	return l.checkCarries(p.Required)
+}
+
+func (p *Parser) take(l *line) error {
+	if err := p.vet(l); err != nil {
+		p.noteStray(err)
 		return err
 	}
 	t := p.last
@@ -273,6 +251,7 @@ func (p *Parser) take(l *line) error {
 	p.last = t
 	if err := t.door(l.time); err != nil {
 		t.closed.add(err)
+		t.Expected = 0 // It went by this line's length, and the first that is taken may be far wider.
 		return err
 	}
 	before := t.width()

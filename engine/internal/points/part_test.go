@@ -1,6 +1,7 @@
 package points
 
 import (
+	"cmp"
 	"math"
 	"reflect"
 	"slices"
@@ -49,7 +50,8 @@ func byTable(counts []TableCount) (sums []TableCount) {
 	for _, count := range counts {
 		if last := len(sums) - 1; last >= 0 && sums[last].Table == count.Table {
 			sums[last].Taken += count.Taken
-			sums[last].Closed += count.Closed
+			sums[last].Refused += count.Refused
+			sums[last].Cause = cmp.Or(sums[last].Cause, count.Cause)
 		} else {
 			sums = append(sums, count)
 		}

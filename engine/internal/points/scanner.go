@@ -81,11 +81,11 @@ func (a alphabet) allowing(c byte) *alphabet {
 	return &a
 }
 
-// spelling lets a token have what devices pad or encode their text with. A tab still ends one, since it is mostly
-// a mistake for a space.
+// spelling lets a token have what devices pad or encode their text with. A tab in place of a space, or a carriage
+// return in place of a line feed, still leaves its line malformed, since the next equals sign or value is then out of place.
 func (a alphabet) spelling() *alphabet {
 	for c, class := range a.class {
-		if class == ending && isControl(rune(c)) && c != '\n' && c != '\r' && c != '\t' {
+		if class == ending && isControl(rune(c)) && c != '\n' {
 			a.class[c] = control
 		}
 	}
@@ -220,7 +220,7 @@ func (s *scanner) nextEntry() bool {
 		if s.text[s.at] == '#' && !bytes.ContainsFunc(s.restOfLine(), isControl) {
 			s.follow(s.restOfLine())
 			s.at += len(s.restOfLine())
-		} else if s.ddl && createsDatabase(s.restOfLine()) {
+		} else if s.ddl && createsBucket(s.restOfLine()) {
 			s.at += len(s.restOfLine())
 		}
 		if !s.endLine() {

@@ -47,13 +47,19 @@ func TestWhichSendersNeedAPerson(t *testing.T) {
 		happen func(*rig)
 		want   string
 	}{
-		"a minute of refusals":    {func(r *rig) { r.send(61*second, second, revoked) }, `Most writes of "gateway" have been refused for 1m0s: revoked`},
-		"under a minute":          {func(r *rig) { r.send(60*second, second, revoked) }, ""},
-		"after a day of success":  {func(r *rig) { r.send(24*time.Hour, second, good); r.send(61*second, second, bad) }, "for 1m0s: line 1: too old"},
-		"two in three":            {func(r *rig) { r.send(5*minute, second, bad, bad, good) }, "Most writes"},
-		"one in three":            {func(r *rig) { r.send(5*minute, second, bad, good, good) }, ""},
-		"one table of two":        {func(r *rig) { r.send(2*minute, second, oneTable) }, `sends to table "wind" have been refused for 1m59s: too old`},
-		"one turbine of many":     {func(r *rig) { r.send(5*minute, second, oneTurbine) }, ""},
+		"a minute of refusals":   {func(r *rig) { r.send(61*second, second, revoked) }, `Most writes of "gateway" have been refused for 1m0s: revoked`},
+		"under a minute":         {func(r *rig) { r.send(60*second, second, revoked) }, ""},
+		"after a day of success": {func(r *rig) { r.send(24*time.Hour, second, good); r.send(61*second, second, bad) }, "for 1m0s: line 1: too old"},
+		"two in three":           {func(r *rig) { r.send(5*minute, second, bad, bad, good) }, "Most writes"},
+		"one in three":           {func(r *rig) { r.send(5*minute, second, bad, good, good) }, ""},
+		"one table of two":       {func(r *rig) { r.send(2*minute, second, oneTable) }, `sends to table "wind" have been refused for 1m59s: too old`},
+		"one turbine of many":    {func(r *rig) { r.send(5*minute, second, oneTurbine) }, ""},
+		"one table behind garbled lines": {func(r *rig) {
+			for i := range 2 * maxTablesPerSender {
+				r.Count("gateway", &model.Receipt{Refusal: "garbled", Tables: []model.TablePoints{{Table: "sun", Saved: 100}, {Table: fmt.Sprint("junk", i), Refused: 1}}}, r.now())
+			}
+			r.send(3*minute, second, oneTable)
+		}, `sends to table "wind"`},
 		"a rare sender":           {func(r *rig) { r.send(30*minute, 15*minute, revoked); r.passed += 16 * minute }, "for 15m0s"},
 		"a rare sender, mended":   {func(r *rig) { r.send(45*minute, 15*minute, revoked, revoked, good) }, ""},
 		"two mistakes in one day": {func(r *rig) { r.send(4*time.Hour, 2*time.Hour, bad) }, ""},

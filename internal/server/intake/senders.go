@@ -89,7 +89,7 @@ type streaks map[string]*streak
 func (all streaks) weigh(table string, saved, refused int, cause string, now time.Time) {
 	s := all[table]
 	if s == nil || s.isOver(now) {
-		if refused <= saved || s == nil && table != "" && len(all) > maxTablesPerSender {
+		if refused <= saved || s == nil && table != "" && len(all) > maxTablesPerSender && !all.dropStray(now) {
 			return
 		}
 		s = &streak{began: now, last: now, weighed: now}
@@ -98,6 +98,17 @@ func (all streaks) weigh(table string, saved, refused int, cause string, now tim
 	if s.weigh(saved, refused, cause, now); s.lead <= 0 {
 		delete(all, table)
 	}
+}
+
+// dropStray frees the place of a table that was refused only once, a while ago. Each garbled line may name another.
+func (all streaks) dropStray(now time.Time) (dropped bool) {
+	for table, s := range all {
+		if table != "" && s.last.Equal(s.began) && now.Sub(s.last) > Patience {
+			delete(all, table)
+			return true
+		}
+	}
+	return false
 }
 
 // gravest prefers the streak of all requests, and else takes the oldest.
