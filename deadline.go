@@ -10,9 +10,6 @@ import (
 	"github.com/tidewell-grid/keelson/txn"
 )
 
-// startHeader is where a proxy says when it got a request.
-const startHeader = "X-Request-Start"
-
 // usualReservations is how many a write may take to get its place, where they are so slow that txn.Patience would let none in.
 const usualReservations = 4
 
@@ -55,24 +52,25 @@ func (d *deadlines) of(header http.Header, seen, arrived time.Time) time.Time {
 	if stated, err := txn.StatedDeadline(header); err != nil || !stated.IsZero() {
 		return now.Add(max(stated.Sub(wall), -time.Hour))
 	}
-	if start, told := proxyStart(header.Get(startHeader)); told {
+	if text := header.Get(txn.StartHeader); text != "" {
 		// The time that the body took is left out, as it is without a proxy.
-		held := wall.Add(-time.Since(seen)).Sub(start)
-		if earlier := now.Add(-held); earlier.Before(arrived) {
+		held := wall.Add(-time.Since(seen)).Sub(proxyStart(text))
+		if earlier := now.Add(-min(held, time.Hour)); earlier.Before(arrived) {
 			arrived = earlier
 		}
 	}
 	return arrived.Add(d.patience())
 }
 
-// proxyStart reads a Unix time, with or without "t=". Proxies count seconds, milliseconds or microseconds.
-func proxyStart(text string) (_ time.Time, told bool) {
+// proxyStart reads a Unix time, with or without "t=". Proxies count in any unit from seconds to nanoseconds.
+// One that cannot be read is long ago.
+func proxyStart(text string) time.Time {
 	const earliest, latest = 1e9, 1e10 // seconds: the years 2001 and 2286
 	number, err := strconv.ParseFloat(strings.TrimPrefix(text, "t="), 64)
-	for _, perSecond := range []float64{1, 1e3, 1e6} {
+	for _, perSecond := range []float64{1, 1e3, 1e6, 1e9} {
 		if seconds := number / perSecond; err == nil && earliest <= seconds && seconds < latest {
-			return time.UnixMicro(int64(seconds * 1e6)), true
+			return time.UnixMicro(int64(seconds * 1e6))
 		}
 	}
-	return time.Time{}, false
+	return time.Unix(0, 0)
 }

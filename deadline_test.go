@@ -27,12 +27,15 @@ func TestADeadlineFollowsWhatTheClientOrItsProxySays(t *testing.T) {
 			{txn.DeadlineHeader, "2027-01-10T09:00:30+01:00", 30 * time.Second},
 			{txn.DeadlineHeader, "2027-01-10T07:59:00Z", -time.Minute},
 			{txn.DeadlineHeader, "soon", -time.Hour},
-			{startHeader, fmt.Sprintf("t=%d.000", start.Unix()), time.Second},
-			{startHeader, fmt.Sprint(start.UnixMilli()), time.Second},
-			{startHeader, fmt.Sprint("t=", start.UnixMicro()), time.Second},
-			{startHeader, fmt.Sprint(wall.Add(time.Hour).Unix()), txn.Patience},
-			{startHeader, "t=0", txn.Patience},
-			{startHeader, "NaN", txn.Patience},
+			{txn.StartHeader, fmt.Sprintf("t=%d.000", start.Unix()), time.Second},
+			{txn.StartHeader, fmt.Sprint(start.UnixMilli()), time.Second},
+			{txn.StartHeader, fmt.Sprint("t=", start.UnixMicro()), time.Second},
+			{txn.StartHeader, fmt.Sprint(wall.Add(time.Hour).Unix()), txn.Patience},
+			{txn.StartHeader, "t=0", txn.Patience - time.Hour},
+			{txn.StartHeader, "NaN", txn.Patience - time.Hour},
+			{txn.StartHeader, fmt.Sprint(start.UnixNano()), time.Second},
+			{txn.DeadlineHeader, "0001-01-01T00:00:00Z", -time.Hour},
+			{"X-Request-Start", fmt.Sprint("t=", start.Add(-time.Minute).Unix()), txn.Patience},
 		} {
 			header, seen := http.Header{c.header: {c.value}}, time.Now().Add(-body)
 			if left := d.of(header, seen, now).Sub(now); left != c.left {

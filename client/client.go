@@ -58,6 +58,8 @@ type Client struct {
 	given   *route
 	changes atomic.Pointer[route]
 	waiting waitingTables
+	// lastWrite is how long the last answer to a write of lines took. On a narrow link, the next needs as long.
+	lastWrite atomic.Int64
 }
 
 // New returns a client. It connects on first use.

@@ -158,7 +158,7 @@ func TestAWritePastItsDeadlineIsNotSavedThroughAnyNode(t *testing.T) {
 			{txn.DeadlineHeader, time.Now().Add(time.Hour).Format(time.RFC3339), "wind kw=2 1", http.StatusNoContent},
 			{txn.DeadlineHeader, time.Now().Add(-time.Second).Format(time.RFC3339), "wind kw=1 1", http.StatusServiceUnavailable},
 			{txn.DeadlineHeader, "tomorrow", "wind kw=1 1", http.StatusBadRequest},
-			{"X-Request-Start", fmt.Sprint("t=", time.Now().Add(-time.Minute).UnixMicro()), "wind kw=1 1", http.StatusServiceUnavailable},
+			{txn.StartHeader, fmt.Sprint("t=", time.Now().Add(-time.Minute).UnixMicro()), "wind kw=1 1", http.StatusServiceUnavailable},
 		} {
 			request, err := http.NewRequestWithContext(c.ctx(), http.MethodPost, node.URL()+"/write", strings.NewReader(sent.line))
 			c.check(err)

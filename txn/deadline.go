@@ -15,11 +15,16 @@ const (
 	Patience = 4 * time.Second
 	// DeadlineHeader is where a client says when it will give up, in RFC 3339.
 	DeadlineHeader = "Keelson-Deadline"
+	// TimeHeader is where the answer to a ping has the time by the writers' clocks, from which a client can count a deadline.
+	TimeHeader = "Keelson-Time"
+	// StartHeader is where a proxy says when it got a request. The usual X-Request-Start will not do, since a common
+	// rule of HAProxy gives it the end of the connection's previous request.
+	StartHeader = "Keelson-Request-Start"
 )
 
 // ErrNoPlace says that the write's deadline had passed when its index was reserved. It may be sent again.
 var ErrNoPlace = fmt.Errorf("nothing was written: the write had no place in the log by its deadline, which is its %s, "+
-	"or else %v after its arrival or its X-Request-Start", DeadlineHeader, Patience)
+	"or else %v after its arrival or its %s", DeadlineHeader, Patience, StartHeader)
 
 // StatedDeadline returns the time in a request's DeadlineHeader, which is zero if it has none.
 func StatedDeadline(header http.Header) (time.Time, error) {
@@ -30,6 +35,9 @@ func StatedDeadline(header http.Header) (time.Time, error) {
 	stated, err := time.Parse(time.RFC3339Nano, text)
 	if err != nil {
 		return stated, model.Refuse(model.Invalid, "%s is %.40q, and not a time like 2027-01-10T08:15:04.5Z", DeadlineHeader, text)
+	}
+	if stated.IsZero() { // It has passed, like any other of that age.
+		return time.Unix(0, 0), nil
 	}
 	return stated, nil
 }

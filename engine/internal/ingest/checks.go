@@ -1,9 +1,20 @@
 package ingest
 
-import "net/http"
+import (
+	"net/http"
+	"time"
 
-// ServePing answers the connection check of InfluxDB's clients.
-func ServePing(w http.ResponseWriter, _ *http.Request) {
+	"github.com/tidewell-grid/keelson/txn"
+)
+
+// ServePing answers the connection check of InfluxDB's clients, and tells the time by which a write's deadline is judged.
+// A node that does not know that tells the later of its clocks, since one that is behind would have every write refused.
+func (in *Service) ServePing(w http.ResponseWriter, _ *http.Request) {
+	now, known := in.catalog.Wall()
+	if cluster := in.catalog.Now(); !known && cluster.After(now) {
+		now = cluster
+	}
+	w.Header().Set(txn.TimeHeader, now.UTC().Format(time.RFC3339Nano))
 	SetVersion(w.Header())
 	w.WriteHeader(http.StatusNoContent)
 }
