@@ -67,9 +67,9 @@ func (v *View) hasPolicy(t *Table) bool {
 	return t.Retention != nil || t.Rollup != nil || len(v.standingRollups(t.Name)) > 0
 }
 
-// longestPattern returns nil if a name matches none.
+// longestPattern returns nil if a name matches none. No pattern is longer than a table's name may be, however long this one is.
 func (v *View) longestPattern(table string) *Table {
-	for length := len(table); length >= 0; length-- {
+	for length := min(len(table), model.MaxTableBytes); length >= 0; length-- {
 		if pattern := v.Table(table[:length] + Wildcard); pattern.Rollup == nil && v.isPattern(pattern) {
 			return pattern
 		}
