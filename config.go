@@ -173,7 +173,7 @@ func (c Config) member(store *bucket.S3, transfers transfer.Store, held *replica
 		Build:    roster.Build{Version: c.Version, Level: uint32(level.Newest)},
 		Settings: roster.Settings{Horizon: c.IDHorizon, Grace: c.DeleteGrace, ArchiveCommits: c.ArchiveCommits, UndoWindow: max(0, cmp.Or(c.UndoWindow, roster.DefaultUndoWindow))},
 		Replica:  held, Load: c.Load, CPUTime: machine.CPUTime, Uptime: machine.Uptime, Locate: machine.Locate, Logger: c.Logger,
-		Runtime: machine.System(), Disk: disk.OS{}, Bucket: transfers, Place: store.Place(), SameStore: c.SameStore, BucketFaults: store.Faults,
+		Runtime: machine.System(), Disk: disk.OS{}, Bucket: transfers, Versions: store, Place: store.Place(), SameStore: c.SameStore, BucketFaults: store.Faults,
 	}
 }
 

@@ -148,7 +148,7 @@ func (n *Node) assemble(member node.Config, credentials *identity.Credentials) (
 	n.server = server.New(server.Config{
 		Version: c.Version, Node: n.service, Relay: n.relay, Bucket: n.transfers.As(transfer.Archive),
 		Traffic: traffic{n.store, n.transfers, &n.quota}, Intake: meter, Requests: n.store.Requests, Credentials: credentials, Logger: c.Logger,
-		Originals: n.transfers.As(transfer.Maintenance).For("adoption"), Location: n.store.Place().Location,
+		Originals: n.transfers.As(transfer.Maintenance).For("adoption"), Location: n.store.Place().Location, Versions: n.store,
 	})
 	n.server.HandlePeers(peer.PathPrefix, network.Handler(n.consensus.Serve))
 	return nil

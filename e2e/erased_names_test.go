@@ -100,3 +100,31 @@ func TestAnErasedNameIsOnlyAHashWhichStillFindsItsRows(t *testing.T) {
 	c.keelson("backups", "copy", backup, "wind", "--into", "copy")
 	c.check(holdsExactly(c.ctx(), c.client(), "copy", time.Second, except("north", points)))
 }
+
+func TestNoReceiptOrReportKeepsAnErasedName(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1, Flags: quickErasure})
+	points := readings(hoursAgo(2), 10)
+	c.write("wind", points)
+	backup, hold := c.backUp()
+	c.erase("north")
+	c.killWriters()
+	c.restore("--from", backup)
+	c.keelson("backups", "release", hold, "--yes")
+	c.keelson("job", "release-sweep", "--yes")
+	c.eventually("the records have only the hash", func(ctx context.Context) error {
+		for _, prefix := range []string{"_keelson/orders/", "_keelson/restores/"} {
+			for object, err := range bucket.Objects(ctx, c.objects(), prefix) {
+				c.check(err)
+				if body, _, err := c.objects().Get(ctx, object.Key); err != nil || strings.Contains(string(body), "north") {
+					return fmt.Errorf("%s has the name, or %w", object.Key, err)
+				}
+			}
+		}
+		return nil
+	})
+	c.killWriters()
+	c.restore()
+	c.check(holdsExactly(c.ctx(), c.client(), "wind", time.Second, except("north", points)))
+}

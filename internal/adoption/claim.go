@@ -39,6 +39,8 @@ const (
 	unaccounted
 	// kept has left the catalog. Its rows have expired, or live on in other files, corrected and erased.
 	kept
+	// erased held erased rows, and its owner has deleted it. Its other rows may live on, corrected.
+	erased
 	// freed is kept, but its rows were dropped or lost. It may be adopted again.
 	freed
 )
@@ -78,6 +80,8 @@ func (c claim) judge(o sighting) verdict {
 		return refusal("it is, or lately was, a file of this cluster")
 	case c.standing == freed, !o.same && (c.standing == held || c.standing == dropped):
 		return verdict{}
+	case c.standing == erased:
+		return refusal("an original at its key was deleted for an erasure, and erased rows, or values that have been corrected since, would return: if its rows are new, move it to another key, and adopt it there")
 	case c.standing == dropped:
 		return refusal("it was handed over with --delete-originals and its table has been dropped, so it WILL BE DELETED once the grace ends: copy it to another key now")
 	case c.standing == held:

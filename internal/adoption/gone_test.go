@@ -46,12 +46,29 @@ func TestAnErasedOriginalIsRememberedOnceItIsGone(t *testing.T) {
 	r.expect(false, 0, 0, "would return")
 }
 
+func TestNoUploadTakesTheKeyOfAnErasedOriginal(t *testing.T) {
+	for _, take := range []func(*rig){(*rig).erase, (*rig).drop} {
+		r := newRig(t, 1)
+		r.expect(false, 1, 0)
+		key := model.ObjectKey(r.files()[0].Key)
+		take(r)
+		r.findGone()
+		r.expect(false, 0, 0, "deleted for an erasure")
+		if err := r.store.Delete(t.Context(), []string{key}); err != nil {
+			t.Fatal(err)
+		}
+		r.upload(key, "7")
+		r.expect(false, 0, 0, "deleted for an erasure")
+	}
+}
+
 func TestAnOriginalThatNoDeleteHasMetIsForgottenOnceItIsGone(t *testing.T) {
 	r := newRig(t, 1)
 	r.expect(false, 1, 0)
-	r.drop()
+	r.expireTheOriginal()
 	if r.findGone(); len(slices.Collect(r.view().Jobs().Released())) > 0 {
 		t.Error("it is remembered")
 	}
+	r.orderOn("t", &logpb.Order{Action: &logpb.Order_Clear{Clear: jobs.Retention}})
 	r.expect(false, 1, 0)
 }

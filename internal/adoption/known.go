@@ -98,6 +98,9 @@ func (k *known) learn(view *state.View) {
 	for t := range view.Jobs().Released() {
 		k.addReleased(t, past)
 	}
+	for t := range view.Jobs().ErasedOriginals() {
+		k.add(t.Key, k.table, erased)
+	}
 	for t := range view.Jobs().Held(jobs.Clock(view.Clock())) {
 		if model.IsKept(t.Key) && k.owned {
 			k.add(t.Key, k.table, held)

@@ -6,12 +6,14 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/recovery/past"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 )
 
 // followErasures takes the last steps of the deletes that have finished.
 func (l *leader) followErasures(ctx context.Context) time.Duration {
 	l.hashErased(ctx)
+	l.settleErased(ctx)
 	return l.checkOriginals(ctx)
 }
 
@@ -31,4 +33,32 @@ func (l *leader) hashErased(ctx context.Context) {
 		hash.Key = hex.EncodeToString(key[:])
 	}
 	_, _ = l.commit(ctx, &logpb.JobsCommand{Change: &logpb.JobsCommand_HashTags_{HashTags: hash}}) // the next turn tries again
+}
+
+// settleErased has the bucket's records forget those values too, and notes whether old versions are left to wait for.
+func (l *leader) settleErased(ctx context.Context) {
+	view := l.Replica.View()
+	if view.Level() < level.Eight {
+		return
+	}
+	due := view.ToSettle()
+	if len(due) == 0 {
+		return
+	}
+	if err := past.ForgetNames(ctx, l.Runtime, l.Bucket, view, due); err != nil {
+		l.Logger.Warn("cannot replace erased names in the bucket's records", "error", err)
+		return
+	}
+	settled := &logpb.JobsCommand_Settled{}
+	for _, d := range due {
+		settled.Indexes = append(settled.Indexes, d.Index)
+	}
+	if l.Versions != nil && l.Versions.KeepsVersions() {
+		settled.VersionsUntil = max(l.Bucket.Time().UnixNano(), view.Clock().Wall) + int64(dateSlack)
+	}
+	l.noteSettled(ctx, settled)
+}
+
+func (l *leader) noteSettled(ctx context.Context, settled *logpb.JobsCommand_Settled) {
+	_, _ = l.commit(ctx, &logpb.JobsCommand{Change: &logpb.JobsCommand_Note_{Note: &logpb.JobsCommand_Note{Settled: settled}}}) // the next turn tries again
 }

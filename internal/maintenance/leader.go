@@ -76,7 +76,7 @@ func (l *leader) run(ctx context.Context) error {
 	}
 	openDue() // A chore that began the first swap would make those windows wait for a second.
 	l.tasks.Go(func() { l.ensureGate(ctx) })
-	for _, chore := range []func(context.Context) time.Duration{l.collect, l.sweep, l.checkpoint, l.followErasures} {
+	for _, chore := range []func(context.Context) time.Duration{l.collect, l.sweep, l.checkpoint, l.followErasures, l.awaitVersions()} {
 		l.tasks.Go(func() { l.repeat(ctx, chore) })
 	}
 	s.schedule(ctx)

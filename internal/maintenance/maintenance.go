@@ -18,6 +18,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/fence"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -28,6 +29,8 @@ type Deps struct {
 	Replica Replica
 	// Bucket is the node's queue, of any class.
 	Bucket transfer.Store
+	// Versions is nil for a store that keeps none.
+	Versions bucket.Versions
 	// Probed is set if Bucket has passed bucket.Probe. Otherwise no work is done until it has.
 	Probed bool
 	// Executor is nil on a node that can read no file.

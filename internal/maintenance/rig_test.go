@@ -255,10 +255,11 @@ func (c *cluster) checkInvariants() {
 
 // node is a leader or a compactor, with a link to the bucket that a test can bend.
 type node struct {
-	c      *cluster
-	name   string
-	term   uint64
-	runner *Runner
+	c        *cluster
+	name     string
+	term     uint64
+	runner   *Runner
+	versions bucket.Versions
 	// stop is a crash, or the news that the term has ended. Without it, a deposed leader goes on.
 	stop func()
 	// done is closed when the node's maintenance has returned.
@@ -308,7 +309,7 @@ func (c *cluster) newNode(name string, options ...option) *node {
 		o(n)
 	}
 	n.runner = NewRunner(Deps{
-		Node: name, Replica: c.replica, Bucket: transfer.New(machine.System(), bucket.Methods{Client: wire{bucket.ClientOf(n), n}}, 4096), Probed: !n.unprobed, Executor: guard.Executor(n.executor, slog.New(slog.DiscardHandler)), Runtime: machine.System(),
+		Node: name, Replica: c.replica, Bucket: transfer.New(machine.System(), bucket.Methods{Client: wire{bucket.ClientOf(n), n}}, 4096), Versions: n.versions, Probed: !n.unprobed, Executor: guard.Executor(n.executor, slog.New(slog.DiscardHandler)), Runtime: machine.System(),
 		Logger: slog.New(slog.DiscardHandler), Fenced: func() { n.fenced.Add(1) }, Heir: n.heir, FoldsAll: n.foldsAll,
 		Backlog: func(files int) { n.backlog.Store(max(n.backlog.Load(), int64(files))) },
 	})

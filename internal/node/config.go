@@ -65,6 +65,8 @@ type Config struct {
 	Certified bool
 	// Revocations is nil on a node without credentials.
 	Revocations Revocations
+	// Versions is nil for a store that keeps none.
+	Versions bucket.Versions
 	// Probed is what Probe returned, if it was called.
 	Probed bool
 

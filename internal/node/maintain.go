@@ -50,7 +50,7 @@ type maintainer struct {
 func newMaintainer(n *Node, database Database) *maintainer {
 	m := &maintainer{node: n, running: n.cfg.Runtime.NewGroup()}
 	m.runner = maintenance.NewRunner(maintenance.Deps{
-		Node: n.cfg.Name, Replica: maintainedReplica{n}, Bucket: n.cfg.Bucket, Probed: n.cfg.Probed, Runtime: n.cfg.Runtime, Logger: n.cfg.Logger,
+		Node: n.cfg.Name, Replica: maintainedReplica{n}, Bucket: n.cfg.Bucket, Versions: n.cfg.Versions, Probed: n.cfg.Probed, Runtime: n.cfg.Runtime, Logger: n.cfg.Logger,
 		Resources: database.Resources, Executor: database.Executor, Fenced: database.Fenced, Warmth: database.Warmth, FoldsAll: database.FoldsAll,
 		Backlog: func(files int) { n.backlog.Store(int64(files)) }, Heir: m.heir.Load,
 	})

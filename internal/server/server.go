@@ -31,6 +31,8 @@ type Config struct {
 	Version string
 	Node    *service.Service
 	Bucket  bucket.Store
+	// Versions is nil for a store that keeps none.
+	Versions bucket.Versions
 	// Originals is the bucket as an adoption or a measure of the usage reads it, and Location the cluster's place there.
 	Originals bucket.Store
 	Location  bucket.Location
@@ -86,7 +88,7 @@ func New(cfg Config) *Server {
 		options = connect.WithHandlerOptions(options, connect.WithInterceptors(connect.UnaryInterceptorFunc(s.relay.Intercept)))
 	}
 	cluster, maintenance, recovery := admin.New(admin.Config{
-		Node: cfg.Node, Bucket: cfg.Bucket, Location: cfg.Location, Monitor: s.monitor, Writers: writers, Relayed: cfg.Relay != nil, Logger: cfg.Logger,
+		Node: cfg.Node, Bucket: cfg.Bucket, Versions: cfg.Versions, Location: cfg.Location, Monitor: s.monitor, Writers: writers, Relayed: cfg.Relay != nil, Logger: cfg.Logger,
 	})
 	s.handleService(api.NewCatalogServiceHandler(catalogService{s}, options))
 	s.handleService(api.NewClusterServiceHandler(cluster, options))

@@ -5,9 +5,12 @@ import (
 	"math"
 
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state/erasures"
 	"github.com/tidewell-grid/keelson/internal/state/garbage"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -43,4 +46,18 @@ func (s *State) InheritErased(later *View, erasures iter.Seq[*logpb.Erasure]) {
 	own := garbage.Folder(later.Roster().Cluster)
 	isHidden := func(file *model.File) bool { return s.jobs.Table(file.Table).HidesAll(file) }
 	s.jobs.Garbage().InheritErased(s.catalog.Current().Outside(own, 0), isHidden, &later.jobs.Bin, later.Catalog().Outside(own, 0), erasures)
+}
+
+// ToSettle returns some deletes that the leader has yet to settle, although their objects are gone and their tags hashed.
+func (v *View) ToSettle() (due []*logpb.RowDelete) {
+	for e := range v.jobs.Erased() {
+		awaitsHash := len(e.Delete.Tags) > 0 && erasures.TagKey(e.Delete) == "" && !tables.MaySpare(e)
+		if e.Settled || awaitsHash || !v.jobs.Deleted(e) || !v.jobs.Swept(e, v.settings) || len(v.jobs.HoldsOver(e, jobs.Clock(v.clock))) > 0 {
+			continue
+		}
+		if due = append(due, e.Delete); len(due) == jobs.MaxFiles {
+			break
+		}
+	}
+	return due
 }

@@ -105,7 +105,7 @@ func TestOnlyItsTagsShowThatAnOriginalLacksErasedRows(t *testing.T) {
 		{map[string]string{"rpm": "1"}, false},
 		{map[string]string{"turbine": "c"}, true},
 		{map[string]string{"turbine": "b", "site": "south"}, true},
-		{map[string]string{"owner": "a"}, true},
+		{map[string]string{"owner": "a"}, false},
 	} {
 		unrelated := model.Delete{Span: model.AllTime(), Tags: map[string]string{"turbine": "z"}}
 		byAnotherTime := model.Delete{Span: model.Span{Min: -9, Max: -8}, Tags: c.tags}

@@ -45,16 +45,12 @@ func (d *Decoder) mayHaveCarried(series int, erased model.Delete, hashes tagHash
 		case want == hashes.of(erased.TagKey, value):
 		case want == "": // It may have been no tag.
 		case isTag && value == "" && want == hashes.of(erased.TagKey, "NULL"): // See nullSpellings.
-		case !isTag && d.file.hasColumnOrFolder(name):
+		case !isTag: // Its column or folder may have had that name.
 		default:
 			return false
 		}
 	}
 	return true
-}
-
-func (f *File) hasColumnOrFolder(name string) bool {
-	return f.footer.Root().Column(name) != nil || slices.Contains(f.OtherFolders, name)
 }
 
 // valueOf returns that of a tag, or "" if the series lacks it.

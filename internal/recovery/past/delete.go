@@ -131,9 +131,7 @@ func (d *Delete) ParsedID() model.ID {
 // Rows returns the delete's predicate over a span.
 func (d *Delete) Rows(span model.Span, shard *string) *logpb.RowDelete {
 	rows := &logpb.RowDelete{Id: d.ParsedID().Bytes(), MinTime: span.Min, MaxTime: span.Max, Shard: shard}
-	for _, name := range slices.Sorted(maps.Keys(d.Tags)) {
-		rows.Tags = append(rows.Tags, &logpb.RowDelete_Tag{Name: name, Value: d.Tags[name], Key: d.TagKey})
-	}
+	rows.Tags = d.tags()
 	return rows
 }
 
@@ -179,4 +177,11 @@ func (d *Delete) Root() string {
 		return ""
 	}
 	return d.Below[len(d.Below)-1]
+}
+
+func (d Delete) tags() (tags []*logpb.RowDelete_Tag) {
+	for _, name := range slices.Sorted(maps.Keys(d.Tags)) {
+		tags = append(tags, &logpb.RowDelete_Tag{Name: name, Value: d.Tags[name], Key: d.TagKey})
+	}
+	return tags
 }

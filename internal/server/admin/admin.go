@@ -14,6 +14,7 @@ import (
 type Config struct {
 	Node     *service.Service
 	Bucket   bucket.Store
+	Versions bucket.Versions
 	Location bucket.Location
 	Monitor  *health.Monitor
 	Writers  peers.Writers
@@ -26,6 +27,7 @@ type Config struct {
 type operator struct {
 	node     *service.Service
 	store    bucket.Store
+	versions bucket.Versions
 	location bucket.Location
 	monitor  *health.Monitor
 	logger   *slog.Logger
@@ -50,6 +52,6 @@ type Recovery struct {
 
 // New returns the services of one node.
 func New(cfg Config) (Cluster, Maintenance, Recovery) {
-	o := &operator{node: cfg.Node, store: cfg.Bucket, location: cfg.Location, monitor: cfg.Monitor, logger: cfg.Logger, relayed: cfg.Relayed}
+	o := &operator{node: cfg.Node, store: cfg.Bucket, versions: cfg.Versions, location: cfg.Location, monitor: cfg.Monitor, logger: cfg.Logger, relayed: cfg.Relayed}
 	return Cluster{o}, Maintenance{o, cfg.Writers}, Recovery{o, make(chan struct{}, 1)}
 }

@@ -53,6 +53,7 @@ func (s Maintenance) ListDeletes(ctx context.Context, req *connect.Request[api.L
 	res.NextBeforeIndex = next
 	nameOrderers(view, res.Deletes)
 	health.AwaitStandbys(res.Deletes, listed, s.monitor.Standbys(view))
+	health.AwaitVersions(res.Deletes, listed, s.versions != nil && s.versions.KeepsVersions())
 	slices.SortFunc(res.Deletes, func(a, b *api.Deletion) int { return cmp.Compare(a.Index, b.Index) })
 	return connect.NewResponse(res), nil
 }

@@ -6,6 +6,7 @@
 package erasures
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -151,6 +152,16 @@ func TagKey(d *logpb.RowDelete) string {
 		return ""
 	}
 	return d.Tags[0].Key
+}
+
+// HashTags replaces the values of a delete's tags by their hashes under a key, unless they are hashed already.
+func HashTags(tags []*logpb.RowDelete_Tag, key string) {
+	for _, tag := range tags {
+		if tag.Key == "" && tag.Name != model.SpecTag { // Only its text says which rows a spec picks.
+			tag.Value = model.HashTag(key, tag.Value)
+		}
+		tag.Key = cmp.Or(tag.Key, key)
+	}
 }
 
 // Empties reports whether a delete takes all of its table, as that of a drop does.

@@ -25,6 +25,7 @@ const sweepLead = time.Minute
 func (s *State) FinishErasure(erasure *logpb.Erasure, env jobs.Env) {
 	erasure = proto.CloneOf(erasure)
 	erasure.Finished, erasure.FinishedAt, erasure.Tombstones = env.At.Index, max(env.Clock.Wall, env.Clock.Now), s.tombstones.End()
+	erasure.Settled, erasure.VersionsUntil = false, 0
 	if s.sweep.Shown > erasure.FinishedAt {
 		erasure.Shown = s.sweep.Shown
 	}
@@ -48,6 +49,16 @@ func (s *State) AddRecords(records map[uint64]*logpb.DeleteRecord) {
 // AmendDeletes changes the finished deletes at some indexes.
 func (s *State) AmendDeletes(indexes map[uint64]bool, amend func(*logpb.RowDelete)) {
 	s.amendErased(func(e *logpb.Erasure) bool { return indexes[e.Delete.GetIndex()] }, func(e *logpb.Erasure) { amend(e.Delete) })
+}
+
+// Settle takes the leader's finding about some deletes whose objects are gone.
+func (s *State) Settle(found *logpb.JobsCommand_Settled) {
+	indexes := slices.Sorted(slices.Values(found.Indexes))
+	isNamed := func(e *logpb.Erasure) bool {
+		_, named := slices.BinarySearch(indexes, e.Delete.GetIndex())
+		return named
+	}
+	s.amendErased(isNamed, func(e *logpb.Erasure) { e.Settled, e.VersionsUntil = true, found.VersionsUntil })
 }
 
 // Erased yields the latest deletes that have finished, newest first.

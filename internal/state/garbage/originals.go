@@ -43,6 +43,17 @@ func (v *Bin) Released() iter.Seq[Tombstone] {
 	return v.aliasesIn(append(v.deadQueues(), v.kept, v.condemned))
 }
 
+// ErasedOriginals yields the originals that held erased rows, and that their owner has deleted.
+func (v *Bin) ErasedOriginals() iter.Seq[Tombstone] {
+	return func(yield func(Tombstone) bool) {
+		for t := range v.aliasesIn([]cow.Queue{v.condemned}) {
+			if model.IsKept(t.Key) && t.Burial.GetOriginal().GetLost() && !yield(t) {
+				return
+			}
+		}
+	}
+}
+
 func (v *Bin) aliasesIn(queues []cow.Queue) iter.Seq[Tombstone] {
 	return func(yield func(Tombstone) bool) {
 		if !v.MayKnowOriginals() {
@@ -138,8 +149,8 @@ type Holders struct {
 	Unused []string
 	// Readopted, unless empty, is one that was adopted again after the delete. It may be live, so nobody may be told to delete it.
 	Readopted string
-	// Uncollected is set if an undo or a backup may need one of Unused, however old the delete is. A delete on a rollup can
-	// leave an original live, which then leaves the catalog at any later time.
+	// Uncollected is set if an undo or a backup may need one of Unused, however old the delete is. A delete can finish
+	// while an original is live, which then leaves the catalog at any later time.
 	Uncollected bool
 }
 
@@ -181,7 +192,7 @@ func (h *Holders) add(t Tombstone, collected bool, erasure *logpb.Erasure, lastR
 		h.Readopted = t.Key
 	case last <= alias.Rank:
 		h.Unused = append(h.Unused, t.Key)
-		h.Uncollected = h.Uncollected || !collected && erasure.Table != t.Burial.Table
+		h.Uncollected = h.Uncollected || !collected
 	case last > erasure.Delete.Index:
 		h.Readopted = t.Key
 	default:
@@ -240,7 +251,7 @@ func (s *State) ForgetOriginals(check *logpb.OriginalsCheck) {
 		case !gone[string(alias.ID[:])]:
 			s.pushTombstone(&s.kept, t)
 		case erased[string(alias.ID[:])] && t.Burial.GetOriginal() != nil:
-			// Like a lost one, it bars no later upload to its key, unless that holds erased rows.
+			// See ErasedOriginals.
 			alias.Owned, t.Burial.Original.Lost = false, true
 			s.pushTombstone(&s.condemned, Tombstone{Key: alias.Key(), Burial: t.Burial})
 		}
@@ -260,13 +271,12 @@ func setOf(ids [][]byte) map[string]bool {
 }
 
 // ErasedAmong returns the ids of those among the first kept originals, with some ids, that may hold the rows of one of some
-// deletes. Those have their records. A drop does not count, since its rows may be adopted again.
+// deletes. Those have their records. A drop counts too: with its originals gone it is called erased, and its rows must not return.
 func (v *Bin) ErasedAmong(ids [][]byte, deletes []*logpb.Erasure) (erased [][]byte) {
 	asked, byTable := setOf(ids), map[string][]*logpb.Erasure{}
 	for _, erasure := range deletes {
-		if table := rawTableOf(erasure); !erasure.Record.Drop {
-			byTable[table] = append(byTable[table], erasure)
-		}
+		table := rawTableOf(erasure)
+		byTable[table] = append(byTable[table], erasure)
 	}
 	for t := range v.Kept() {
 		if t.Number >= v.kept.First()+MaxChecked {

@@ -1788,7 +1788,11 @@ type Erasure struct {
 	// From level 7, in place of those two.
 	Record *DeleteRecord `protobuf:"bytes,472,opt,name=record,proto3" json:"record,omitempty"`
 	// With a record: who gave the order. Orders are forgotten sooner than deletes.
-	By            string `protobuf:"bytes,473,opt,name=by,proto3" json:"by,omitempty"`
+	By string `protobuf:"bytes,473,opt,name=by,proto3" json:"by,omitempty"`
+	// From level 8: the bucket has none of its objects, and no receipt or report shows the values of its tags.
+	Settled bool `protobuf:"varint,880,opt,name=settled,proto3" json:"settled,omitempty"`
+	// From level 8: unless it is zero, the old versions of objects that were deleted before this time may hold its rows.
+	VersionsUntil int64 `protobuf:"varint,881,opt,name=versions_until,json=versionsUntil,proto3" json:"versions_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1912,6 +1916,20 @@ func (x *Erasure) GetBy() string {
 		return x.By
 	}
 	return ""
+}
+
+func (x *Erasure) GetSettled() bool {
+	if x != nil {
+		return x.Settled
+	}
+	return false
+}
+
+func (x *Erasure) GetVersionsUntil() int64 {
+	if x != nil {
+		return x.VersionsUntil
+	}
+	return 0
 }
 
 // DeleteRecord says whose points a delete or a drop took. It never changes, and a restore that repeats the delete passes it on.
@@ -4924,8 +4942,9 @@ type JobsCommand_Note struct {
 	Foreign []string `protobuf:"bytes,1,rep,name=foreign,proto3" json:"foreign,omitempty"`
 	Change  []byte   `protobuf:"bytes,141,opt,name=change,proto3" json:"change,omitempty"`
 	// A merge in this table was refused, since no writer could check it.
-	Unchecked     string          `protobuf:"bytes,2,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
-	Originals     *OriginalsCheck `protobuf:"bytes,140,opt,name=originals,proto3" json:"originals,omitempty"`
+	Unchecked     string               `protobuf:"bytes,2,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
+	Originals     *OriginalsCheck      `protobuf:"bytes,140,opt,name=originals,proto3" json:"originals,omitempty"`
+	Settled       *JobsCommand_Settled `protobuf:"bytes,880,opt,name=settled,proto3" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4988,6 +5007,66 @@ func (x *JobsCommand_Note) GetOriginals() *OriginalsCheck {
 	return nil
 }
 
+func (x *JobsCommand_Note) GetSettled() *JobsCommand_Settled {
+	if x != nil {
+		return x.Settled
+	}
+	return nil
+}
+
+// Settled, from level 8, sets the fields of those names in some finished deletes.
+type JobsCommand_Settled struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Indexes       []uint64               `protobuf:"varint,1,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	VersionsUntil int64                  `protobuf:"varint,2,opt,name=versions_until,json=versionsUntil,proto3" json:"versions_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobsCommand_Settled) Reset() {
+	*x = JobsCommand_Settled{}
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobsCommand_Settled) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobsCommand_Settled) ProtoMessage() {}
+
+func (x *JobsCommand_Settled) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobsCommand_Settled.ProtoReflect.Descriptor instead.
+func (*JobsCommand_Settled) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{0, 2}
+}
+
+func (x *JobsCommand_Settled) GetIndexes() []uint64 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+func (x *JobsCommand_Settled) GetVersionsUntil() int64 {
+	if x != nil {
+		return x.VersionsUntil
+	}
+	return 0
+}
+
 // HashTags replaces the values of the tags of some erased deletes by their hashes under a key.
 type JobsCommand_HashTags struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4999,7 +5078,7 @@ type JobsCommand_HashTags struct {
 
 func (x *JobsCommand_HashTags) Reset() {
 	*x = JobsCommand_HashTags{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5011,7 +5090,7 @@ func (x *JobsCommand_HashTags) String() string {
 func (*JobsCommand_HashTags) ProtoMessage() {}
 
 func (x *JobsCommand_HashTags) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5024,7 +5103,7 @@ func (x *JobsCommand_HashTags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsCommand_HashTags.ProtoReflect.Descriptor instead.
 func (*JobsCommand_HashTags) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{0, 2}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{0, 3}
 }
 
 func (x *JobsCommand_HashTags) GetKey() string {
@@ -5051,7 +5130,7 @@ type JobsCommand_Ends struct {
 
 func (x *JobsCommand_Ends) Reset() {
 	*x = JobsCommand_Ends{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5063,7 +5142,7 @@ func (x *JobsCommand_Ends) String() string {
 func (*JobsCommand_Ends) ProtoMessage() {}
 
 func (x *JobsCommand_Ends) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5076,7 +5155,7 @@ func (x *JobsCommand_Ends) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsCommand_Ends.ProtoReflect.Descriptor instead.
 func (*JobsCommand_Ends) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{0, 3}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{0, 4}
 }
 
 func (x *JobsCommand_Ends) GetEnds() []*JobEnd {
@@ -5097,7 +5176,7 @@ type JobsCommand_Halt struct {
 
 func (x *JobsCommand_Halt) Reset() {
 	*x = JobsCommand_Halt{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5109,7 +5188,7 @@ func (x *JobsCommand_Halt) String() string {
 func (*JobsCommand_Halt) ProtoMessage() {}
 
 func (x *JobsCommand_Halt) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5122,7 +5201,7 @@ func (x *JobsCommand_Halt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsCommand_Halt.ProtoReflect.Descriptor instead.
 func (*JobsCommand_Halt) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{0, 4}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{0, 5}
 }
 
 func (x *JobsCommand_Halt) GetTerm() uint64 {
@@ -5150,7 +5229,7 @@ type Revocable_Obstacle struct {
 
 func (x *Revocable_Obstacle) Reset() {
 	*x = Revocable_Obstacle{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[36]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5162,7 +5241,7 @@ func (x *Revocable_Obstacle) String() string {
 func (*Revocable_Obstacle) ProtoMessage() {}
 
 func (x *Revocable_Obstacle) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[36]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5204,7 +5283,7 @@ type RowDelete_Tag struct {
 
 func (x *RowDelete_Tag) Reset() {
 	*x = RowDelete_Tag{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[37]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5216,7 +5295,7 @@ func (x *RowDelete_Tag) String() string {
 func (*RowDelete_Tag) ProtoMessage() {}
 
 func (x *RowDelete_Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[37]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5271,7 +5350,7 @@ type Erasure_Part struct {
 
 func (x *Erasure_Part) Reset() {
 	*x = Erasure_Part{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[38]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5283,7 +5362,7 @@ func (x *Erasure_Part) String() string {
 func (*Erasure_Part) ProtoMessage() {}
 
 func (x *Erasure_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[38]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5361,7 +5440,7 @@ type DeleteRecord_Rollup struct {
 
 func (x *DeleteRecord_Rollup) Reset() {
 	*x = DeleteRecord_Rollup{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[39]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5373,7 +5452,7 @@ func (x *DeleteRecord_Rollup) String() string {
 func (*DeleteRecord_Rollup) ProtoMessage() {}
 
 func (x *DeleteRecord_Rollup) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[39]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5420,7 +5499,7 @@ type JobResult_Windows struct {
 
 func (x *JobResult_Windows) Reset() {
 	*x = JobResult_Windows{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[40]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5432,7 +5511,7 @@ func (x *JobResult_Windows) String() string {
 func (*JobResult_Windows) ProtoMessage() {}
 
 func (x *JobResult_Windows) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[40]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5472,7 +5551,7 @@ type JobResult_Removal struct {
 
 func (x *JobResult_Removal) Reset() {
 	*x = JobResult_Removal{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[41]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5484,7 +5563,7 @@ func (x *JobResult_Removal) String() string {
 func (*JobResult_Removal) ProtoMessage() {}
 
 func (x *JobResult_Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[41]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5526,7 +5605,7 @@ type JobResult_Pass struct {
 
 func (x *JobResult_Pass) Reset() {
 	*x = JobResult_Pass{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[42]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5538,7 +5617,7 @@ func (x *JobResult_Pass) String() string {
 func (*JobResult_Pass) ProtoMessage() {}
 
 func (x *JobResult_Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[42]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5579,7 +5658,7 @@ type JobResult_Input struct {
 
 func (x *JobResult_Input) Reset() {
 	*x = JobResult_Input{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[43]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5591,7 +5670,7 @@ func (x *JobResult_Input) String() string {
 func (*JobResult_Input) ProtoMessage() {}
 
 func (x *JobResult_Input) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[43]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5646,7 +5725,7 @@ type JobResult_Output struct {
 
 func (x *JobResult_Output) Reset() {
 	*x = JobResult_Output{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[44]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5658,7 +5737,7 @@ func (x *JobResult_Output) String() string {
 func (*JobResult_Output) ProtoMessage() {}
 
 func (x *JobResult_Output) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[44]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5748,7 +5827,7 @@ type Sweep_Pass struct {
 
 func (x *Sweep_Pass) Reset() {
 	*x = Sweep_Pass{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[45]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5760,7 +5839,7 @@ func (x *Sweep_Pass) String() string {
 func (*Sweep_Pass) ProtoMessage() {}
 
 func (x *Sweep_Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[45]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5800,7 +5879,7 @@ type JobsState_Queue struct {
 
 func (x *JobsState_Queue) Reset() {
 	*x = JobsState_Queue{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[46]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5812,7 +5891,7 @@ func (x *JobsState_Queue) String() string {
 func (*JobsState_Queue) ProtoMessage() {}
 
 func (x *JobsState_Queue) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[46]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5852,7 +5931,7 @@ type UndoStep_Extend struct {
 
 func (x *UndoStep_Extend) Reset() {
 	*x = UndoStep_Extend{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[47]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5864,7 +5943,7 @@ func (x *UndoStep_Extend) String() string {
 func (*UndoStep_Extend) ProtoMessage() {}
 
 func (x *UndoStep_Extend) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[47]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5896,7 +5975,7 @@ type UndoStep_Freeze struct {
 
 func (x *UndoStep_Freeze) Reset() {
 	*x = UndoStep_Freeze{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[48]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5908,7 +5987,7 @@ func (x *UndoStep_Freeze) String() string {
 func (*UndoStep_Freeze) ProtoMessage() {}
 
 func (x *UndoStep_Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[48]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5943,7 +6022,7 @@ type UndoStep_Stage struct {
 
 func (x *UndoStep_Stage) Reset() {
 	*x = UndoStep_Stage{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[49]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5955,7 +6034,7 @@ func (x *UndoStep_Stage) String() string {
 func (*UndoStep_Stage) ProtoMessage() {}
 
 func (x *UndoStep_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[49]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6004,7 +6083,7 @@ type UndoStep_Switch struct {
 
 func (x *UndoStep_Switch) Reset() {
 	*x = UndoStep_Switch{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[50]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6016,7 +6095,7 @@ func (x *UndoStep_Switch) String() string {
 func (*UndoStep_Switch) ProtoMessage() {}
 
 func (x *UndoStep_Switch) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[50]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6096,7 +6175,7 @@ type Undone_Table struct {
 
 func (x *Undone_Table) Reset() {
 	*x = Undone_Table{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[51]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6108,7 +6187,7 @@ func (x *Undone_Table) String() string {
 func (*Undone_Table) ProtoMessage() {}
 
 func (x *Undone_Table) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[51]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6177,7 +6256,7 @@ type Undone_Files struct {
 
 func (x *Undone_Files) Reset() {
 	*x = Undone_Files{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[52]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6189,7 +6268,7 @@ func (x *Undone_Files) String() string {
 func (*Undone_Files) ProtoMessage() {}
 
 func (x *Undone_Files) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[52]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6239,7 +6318,7 @@ type Undone_Write struct {
 
 func (x *Undone_Write) Reset() {
 	*x = Undone_Write{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[53]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6251,7 +6330,7 @@ func (x *Undone_Write) String() string {
 func (*Undone_Write) ProtoMessage() {}
 
 func (x *Undone_Write) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[53]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6299,7 +6378,7 @@ var File_keelson_log_v1_jobs_proto protoreflect.FileDescriptor
 
 const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\n" +
-	"\x19keelson/log/v1/jobs.proto\x12\x0ekeelson.log.v1\x1a\x1ckeelson/log/v1/objects.proto\x1a\x1bkeelson/log/v1/roster.proto\"\x8e\a\n" +
+	"\x19keelson/log/v1/jobs.proto\x12\x0ekeelson.log.v1\x1a\x1ckeelson/log/v1/objects.proto\x1a\x1bkeelson/log/v1/roster.proto\"\x9a\b\n" +
 	"\vJobsCommand\x12-\n" +
 	"\x05order\x18\x01 \x01(\v2\x15.keelson.log.v1.OrderH\x00R\x05order\x120\n" +
 	"\x06intent\x18\x02 \x01(\v2\x16.keelson.log.v1.IntentH\x00R\x06intent\x12+\n" +
@@ -6313,12 +6392,16 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\thash_tags\x18\x84\x01 \x01(\v2$.keelson.log.v1.JobsCommand.HashTagsH\x00R\bhashTags\x1a*\n" +
 	"\x04Copy\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\fR\x03job\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\x1a\x96\x01\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x1a\xd6\x01\n" +
 	"\x04Note\x12\x18\n" +
 	"\aforeign\x18\x01 \x03(\tR\aforeign\x12\x17\n" +
 	"\x06change\x18\x8d\x01 \x01(\fR\x06change\x12\x1c\n" +
 	"\tunchecked\x18\x02 \x01(\tR\tunchecked\x12=\n" +
-	"\toriginals\x18\x8c\x01 \x01(\v2\x1e.keelson.log.v1.OriginalsCheckR\toriginals\x1a6\n" +
+	"\toriginals\x18\x8c\x01 \x01(\v2\x1e.keelson.log.v1.OriginalsCheckR\toriginals\x12>\n" +
+	"\asettled\x18\xf0\x06 \x01(\v2#.keelson.log.v1.JobsCommand.SettledR\asettled\x1aJ\n" +
+	"\aSettled\x12\x18\n" +
+	"\aindexes\x18\x01 \x03(\x04R\aindexes\x12%\n" +
+	"\x0eversions_until\x18\x02 \x01(\x03R\rversionsUntil\x1a6\n" +
 	"\bHashTags\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\x1a2\n" +
@@ -6462,7 +6545,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x0fCUT_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tCUT_WIDEN\x10\x01\x12\f\n" +
 	"\bCUT_KEEP\x10\x02B\b\n" +
-	"\x06_shard\"\xc8\x04\n" +
+	"\x06_shard\"\x8b\x05\n" +
 	"\aErasure\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x121\n" +
 	"\x06delete\x18\x02 \x01(\v2\x19.keelson.log.v1.RowDeleteR\x06delete\x122\n" +
@@ -6480,7 +6563,9 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x05below\x18\xd6\x03 \x03(\tR\x05below\x12\x17\n" +
 	"\x06window\x18\xd7\x03 \x01(\x03R\x06window\x125\n" +
 	"\x06record\x18\xd8\x03 \x01(\v2\x1c.keelson.log.v1.DeleteRecordR\x06record\x12\x0f\n" +
-	"\x02by\x18\xd9\x03 \x01(\tR\x02by\x1a\xa0\x01\n" +
+	"\x02by\x18\xd9\x03 \x01(\tR\x02by\x12\x19\n" +
+	"\asettled\x18\xf0\x06 \x01(\bR\asettled\x12&\n" +
+	"\x0eversions_until\x18\xf1\x06 \x01(\x03R\rversionsUntil\x1a\xa0\x01\n" +
 	"\x04Part\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
 	"\x06remade\x18\x02 \x01(\bR\x06remade\x12\x12\n" +
@@ -6888,7 +6973,7 @@ func file_keelson_log_v1_jobs_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_log_v1_jobs_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_keelson_log_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_keelson_log_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_keelson_log_v1_jobs_proto_goTypes = []any{
 	(JobKind)(0),                 // 0: keelson.log.v1.JobKind
 	(Revocable_Kind)(0),          // 1: keelson.log.v1.Revocable.Kind
@@ -6927,62 +7012,63 @@ var file_keelson_log_v1_jobs_proto_goTypes = []any{
 	(*Undone)(nil),               // 34: keelson.log.v1.Undone
 	(*JobsCommand_Copy)(nil),     // 35: keelson.log.v1.JobsCommand.Copy
 	(*JobsCommand_Note)(nil),     // 36: keelson.log.v1.JobsCommand.Note
-	(*JobsCommand_HashTags)(nil), // 37: keelson.log.v1.JobsCommand.HashTags
-	(*JobsCommand_Ends)(nil),     // 38: keelson.log.v1.JobsCommand.Ends
-	(*JobsCommand_Halt)(nil),     // 39: keelson.log.v1.JobsCommand.Halt
-	(*Revocable_Obstacle)(nil),   // 40: keelson.log.v1.Revocable.Obstacle
-	(*RowDelete_Tag)(nil),        // 41: keelson.log.v1.RowDelete.Tag
-	(*Erasure_Part)(nil),         // 42: keelson.log.v1.Erasure.Part
-	(*DeleteRecord_Rollup)(nil),  // 43: keelson.log.v1.DeleteRecord.Rollup
-	(*JobResult_Windows)(nil),    // 44: keelson.log.v1.JobResult.Windows
-	(*JobResult_Removal)(nil),    // 45: keelson.log.v1.JobResult.Removal
-	(*JobResult_Pass)(nil),       // 46: keelson.log.v1.JobResult.Pass
-	(*JobResult_Input)(nil),      // 47: keelson.log.v1.JobResult.Input
-	(*JobResult_Output)(nil),     // 48: keelson.log.v1.JobResult.Output
-	(*Sweep_Pass)(nil),           // 49: keelson.log.v1.Sweep.Pass
-	(*JobsState_Queue)(nil),      // 50: keelson.log.v1.JobsState.Queue
-	(*UndoStep_Extend)(nil),      // 51: keelson.log.v1.UndoStep.Extend
-	(*UndoStep_Freeze)(nil),      // 52: keelson.log.v1.UndoStep.Freeze
-	(*UndoStep_Stage)(nil),       // 53: keelson.log.v1.UndoStep.Stage
-	(*UndoStep_Switch)(nil),      // 54: keelson.log.v1.UndoStep.Switch
-	(*Undone_Table)(nil),         // 55: keelson.log.v1.Undone.Table
-	(*Undone_Files)(nil),         // 56: keelson.log.v1.Undone.Files
-	(*Undone_Write)(nil),         // 57: keelson.log.v1.Undone.Write
-	(*Hold)(nil),                 // 58: keelson.log.v1.Hold
-	(*SweptPrefix)(nil),          // 59: keelson.log.v1.SweptPrefix
-	(*Priority)(nil),             // 60: keelson.log.v1.Priority
-	(*Standby)(nil),              // 61: keelson.log.v1.Standby
-	(*Collection)(nil),           // 62: keelson.log.v1.Collection
-	(*Requeued)(nil),             // 63: keelson.log.v1.Requeued
-	(*Adoptions)(nil),            // 64: keelson.log.v1.Adoptions
-	(*Revocation)(nil),           // 65: keelson.log.v1.Revocation
-	(*OriginalsCheck)(nil),       // 66: keelson.log.v1.OriginalsCheck
+	(*JobsCommand_Settled)(nil),  // 37: keelson.log.v1.JobsCommand.Settled
+	(*JobsCommand_HashTags)(nil), // 38: keelson.log.v1.JobsCommand.HashTags
+	(*JobsCommand_Ends)(nil),     // 39: keelson.log.v1.JobsCommand.Ends
+	(*JobsCommand_Halt)(nil),     // 40: keelson.log.v1.JobsCommand.Halt
+	(*Revocable_Obstacle)(nil),   // 41: keelson.log.v1.Revocable.Obstacle
+	(*RowDelete_Tag)(nil),        // 42: keelson.log.v1.RowDelete.Tag
+	(*Erasure_Part)(nil),         // 43: keelson.log.v1.Erasure.Part
+	(*DeleteRecord_Rollup)(nil),  // 44: keelson.log.v1.DeleteRecord.Rollup
+	(*JobResult_Windows)(nil),    // 45: keelson.log.v1.JobResult.Windows
+	(*JobResult_Removal)(nil),    // 46: keelson.log.v1.JobResult.Removal
+	(*JobResult_Pass)(nil),       // 47: keelson.log.v1.JobResult.Pass
+	(*JobResult_Input)(nil),      // 48: keelson.log.v1.JobResult.Input
+	(*JobResult_Output)(nil),     // 49: keelson.log.v1.JobResult.Output
+	(*Sweep_Pass)(nil),           // 50: keelson.log.v1.Sweep.Pass
+	(*JobsState_Queue)(nil),      // 51: keelson.log.v1.JobsState.Queue
+	(*UndoStep_Extend)(nil),      // 52: keelson.log.v1.UndoStep.Extend
+	(*UndoStep_Freeze)(nil),      // 53: keelson.log.v1.UndoStep.Freeze
+	(*UndoStep_Stage)(nil),       // 54: keelson.log.v1.UndoStep.Stage
+	(*UndoStep_Switch)(nil),      // 55: keelson.log.v1.UndoStep.Switch
+	(*Undone_Table)(nil),         // 56: keelson.log.v1.Undone.Table
+	(*Undone_Files)(nil),         // 57: keelson.log.v1.Undone.Files
+	(*Undone_Write)(nil),         // 58: keelson.log.v1.Undone.Write
+	(*Hold)(nil),                 // 59: keelson.log.v1.Hold
+	(*SweptPrefix)(nil),          // 60: keelson.log.v1.SweptPrefix
+	(*Priority)(nil),             // 61: keelson.log.v1.Priority
+	(*Standby)(nil),              // 62: keelson.log.v1.Standby
+	(*Collection)(nil),           // 63: keelson.log.v1.Collection
+	(*Requeued)(nil),             // 64: keelson.log.v1.Requeued
+	(*Adoptions)(nil),            // 65: keelson.log.v1.Adoptions
+	(*Revocation)(nil),           // 66: keelson.log.v1.Revocation
+	(*OriginalsCheck)(nil),       // 67: keelson.log.v1.OriginalsCheck
 }
 var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	5,   // 0: keelson.log.v1.JobsCommand.order:type_name -> keelson.log.v1.Order
 	14,  // 1: keelson.log.v1.JobsCommand.intent:type_name -> keelson.log.v1.Intent
 	15,  // 2: keelson.log.v1.JobsCommand.claim:type_name -> keelson.log.v1.Job
 	16,  // 3: keelson.log.v1.JobsCommand.end:type_name -> keelson.log.v1.JobEnd
-	39,  // 4: keelson.log.v1.JobsCommand.halt:type_name -> keelson.log.v1.JobsCommand.Halt
-	38,  // 5: keelson.log.v1.JobsCommand.ends:type_name -> keelson.log.v1.JobsCommand.Ends
+	40,  // 4: keelson.log.v1.JobsCommand.halt:type_name -> keelson.log.v1.JobsCommand.Halt
+	39,  // 5: keelson.log.v1.JobsCommand.ends:type_name -> keelson.log.v1.JobsCommand.Ends
 	36,  // 6: keelson.log.v1.JobsCommand.note:type_name -> keelson.log.v1.JobsCommand.Note
 	32,  // 7: keelson.log.v1.JobsCommand.undo:type_name -> keelson.log.v1.UndoStep
 	35,  // 8: keelson.log.v1.JobsCommand.copy:type_name -> keelson.log.v1.JobsCommand.Copy
-	37,  // 9: keelson.log.v1.JobsCommand.hash_tags:type_name -> keelson.log.v1.JobsCommand.HashTags
+	38,  // 9: keelson.log.v1.JobsCommand.hash_tags:type_name -> keelson.log.v1.JobsCommand.HashTags
 	9,   // 10: keelson.log.v1.Order.set:type_name -> keelson.log.v1.Policy
 	0,   // 11: keelson.log.v1.Order.clear:type_name -> keelson.log.v1.JobKind
 	0,   // 12: keelson.log.v1.Order.pause:type_name -> keelson.log.v1.JobKind
 	0,   // 13: keelson.log.v1.Order.resume:type_name -> keelson.log.v1.JobKind
 	11,  // 14: keelson.log.v1.Order.delete:type_name -> keelson.log.v1.RowDelete
-	58,  // 15: keelson.log.v1.Order.hold:type_name -> keelson.log.v1.Hold
-	59,  // 16: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
+	59,  // 15: keelson.log.v1.Order.hold:type_name -> keelson.log.v1.Hold
+	60,  // 16: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
 	7,   // 17: keelson.log.v1.Order.reopen:type_name -> keelson.log.v1.Span
-	47,  // 18: keelson.log.v1.Order.lost:type_name -> keelson.log.v1.JobResult.Input
-	60,  // 19: keelson.log.v1.Order.priority:type_name -> keelson.log.v1.Priority
+	48,  // 18: keelson.log.v1.Order.lost:type_name -> keelson.log.v1.JobResult.Input
+	61,  // 19: keelson.log.v1.Order.priority:type_name -> keelson.log.v1.Priority
 	7,   // 20: keelson.log.v1.Order.vouch:type_name -> keelson.log.v1.Span
 	7,   // 21: keelson.log.v1.Order.left_behind:type_name -> keelson.log.v1.Span
 	34,  // 22: keelson.log.v1.Order.undo:type_name -> keelson.log.v1.Undone
-	61,  // 23: keelson.log.v1.Order.add_standby:type_name -> keelson.log.v1.Standby
+	62,  // 23: keelson.log.v1.Order.add_standby:type_name -> keelson.log.v1.Standby
 	34,  // 24: keelson.log.v1.Order.revoke:type_name -> keelson.log.v1.Undone
 	13,  // 25: keelson.log.v1.Order.record:type_name -> keelson.log.v1.DeleteRecord
 	1,   // 26: keelson.log.v1.Revocable.kind:type_name -> keelson.log.v1.Revocable.Kind
@@ -6990,49 +7076,49 @@ var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	7,   // 28: keelson.log.v1.Revocable.spans:type_name -> keelson.log.v1.Span
 	25,  // 29: keelson.log.v1.Revocable.before:type_name -> keelson.log.v1.TableRecord
 	27,  // 30: keelson.log.v1.Revocable.standing:type_name -> keelson.log.v1.StandingDelete
-	40,  // 31: keelson.log.v1.Revocable.obstacles:type_name -> keelson.log.v1.Revocable.Obstacle
+	41,  // 31: keelson.log.v1.Revocable.obstacles:type_name -> keelson.log.v1.Revocable.Obstacle
 	0,   // 32: keelson.log.v1.Policy.kind:type_name -> keelson.log.v1.JobKind
 	10,  // 33: keelson.log.v1.Policy.details:type_name -> keelson.log.v1.Details
 	10,  // 34: keelson.log.v1.Policy.forget:type_name -> keelson.log.v1.Details
-	41,  // 35: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
+	42,  // 35: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
 	2,   // 36: keelson.log.v1.RowDelete.cut:type_name -> keelson.log.v1.RowDelete.Cut
 	8,   // 37: keelson.log.v1.RowDelete.striping:type_name -> keelson.log.v1.Striping
 	11,  // 38: keelson.log.v1.Erasure.delete:type_name -> keelson.log.v1.RowDelete
-	42,  // 39: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
+	43,  // 39: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
 	13,  // 40: keelson.log.v1.Erasure.record:type_name -> keelson.log.v1.DeleteRecord
-	43,  // 41: keelson.log.v1.DeleteRecord.rollups:type_name -> keelson.log.v1.DeleteRecord.Rollup
+	44,  // 41: keelson.log.v1.DeleteRecord.rollups:type_name -> keelson.log.v1.DeleteRecord.Rollup
 	15,  // 42: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
 	0,   // 43: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
-	62,  // 44: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
+	63,  // 44: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
 	8,   // 45: keelson.log.v1.Job.striping:type_name -> keelson.log.v1.Striping
 	17,  // 46: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
-	47,  // 47: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
-	47,  // 48: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
-	48,  // 49: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
+	48,  // 47: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
+	48,  // 48: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
+	49,  // 49: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
 	18,  // 50: keelson.log.v1.JobResult.checkpoint:type_name -> keelson.log.v1.Checkpoint
-	47,  // 51: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
-	45,  // 52: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
-	46,  // 53: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
-	44,  // 54: keelson.log.v1.JobResult.carried:type_name -> keelson.log.v1.JobResult.Windows
+	48,  // 51: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
+	46,  // 52: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
+	47,  // 53: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
+	45,  // 54: keelson.log.v1.JobResult.carried:type_name -> keelson.log.v1.JobResult.Windows
 	15,  // 55: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
 	0,   // 56: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
 	8,   // 57: keelson.log.v1.Run.striping:type_name -> keelson.log.v1.Striping
-	49,  // 58: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
+	50,  // 58: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
 	31,  // 59: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
 	15,  // 60: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
 	19,  // 61: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
 	21,  // 62: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
 	22,  // 63: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
-	50,  // 64: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
+	51,  // 64: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
 	18,  // 65: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
-	58,  // 66: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
-	63,  // 67: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
+	59,  // 66: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
+	64,  // 67: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
 	12,  // 68: keelson.log.v1.JobsState.erasures:type_name -> keelson.log.v1.Erasure
 	27,  // 69: keelson.log.v1.JobsState.standing:type_name -> keelson.log.v1.StandingDelete
-	64,  // 70: keelson.log.v1.JobsState.adoptions:type_name -> keelson.log.v1.Adoptions
+	65,  // 70: keelson.log.v1.JobsState.adoptions:type_name -> keelson.log.v1.Adoptions
 	33,  // 71: keelson.log.v1.JobsState.undo:type_name -> keelson.log.v1.PendingUndo
-	65,  // 72: keelson.log.v1.JobsState.revocations:type_name -> keelson.log.v1.Revocation
-	61,  // 73: keelson.log.v1.JobsState.standbys:type_name -> keelson.log.v1.Standby
+	66,  // 72: keelson.log.v1.JobsState.revocations:type_name -> keelson.log.v1.Revocation
+	62,  // 73: keelson.log.v1.JobsState.standbys:type_name -> keelson.log.v1.Standby
 	6,   // 74: keelson.log.v1.JobsState.revocables:type_name -> keelson.log.v1.Revocable
 	12,  // 75: keelson.log.v1.JobsState.hidden_erasures:type_name -> keelson.log.v1.Erasure
 	25,  // 76: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
@@ -7071,31 +7157,32 @@ var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	30,  // 109: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
 	30,  // 110: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
 	30,  // 111: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
-	52,  // 112: keelson.log.v1.UndoStep.freeze:type_name -> keelson.log.v1.UndoStep.Freeze
-	53,  // 113: keelson.log.v1.UndoStep.stage:type_name -> keelson.log.v1.UndoStep.Stage
-	54,  // 114: keelson.log.v1.UndoStep.switch:type_name -> keelson.log.v1.UndoStep.Switch
-	51,  // 115: keelson.log.v1.UndoStep.extend:type_name -> keelson.log.v1.UndoStep.Extend
+	53,  // 112: keelson.log.v1.UndoStep.freeze:type_name -> keelson.log.v1.UndoStep.Freeze
+	54,  // 113: keelson.log.v1.UndoStep.stage:type_name -> keelson.log.v1.UndoStep.Stage
+	55,  // 114: keelson.log.v1.UndoStep.switch:type_name -> keelson.log.v1.UndoStep.Switch
+	52,  // 115: keelson.log.v1.UndoStep.extend:type_name -> keelson.log.v1.UndoStep.Extend
 	3,   // 116: keelson.log.v1.PendingUndo.phase:type_name -> keelson.log.v1.PendingUndo.Phase
-	55,  // 117: keelson.log.v1.Undone.tables:type_name -> keelson.log.v1.Undone.Table
-	57,  // 118: keelson.log.v1.Undone.overtaken:type_name -> keelson.log.v1.Undone.Write
-	66,  // 119: keelson.log.v1.JobsCommand.Note.originals:type_name -> keelson.log.v1.OriginalsCheck
-	16,  // 120: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
-	7,   // 121: keelson.log.v1.DeleteRecord.Rollup.kept:type_name -> keelson.log.v1.Span
-	8,   // 122: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
-	25,  // 123: keelson.log.v1.UndoStep.Switch.tables:type_name -> keelson.log.v1.TableRecord
-	12,  // 124: keelson.log.v1.UndoStep.Switch.erasures:type_name -> keelson.log.v1.Erasure
-	27,  // 125: keelson.log.v1.UndoStep.Switch.standing:type_name -> keelson.log.v1.StandingDelete
-	5,   // 126: keelson.log.v1.UndoStep.Switch.order:type_name -> keelson.log.v1.Order
-	56,  // 127: keelson.log.v1.Undone.Table.returned:type_name -> keelson.log.v1.Undone.Files
-	56,  // 128: keelson.log.v1.Undone.Table.withdrawn:type_name -> keelson.log.v1.Undone.Files
-	56,  // 129: keelson.log.v1.Undone.Table.uncovered:type_name -> keelson.log.v1.Undone.Files
-	56,  // 130: keelson.log.v1.Undone.Table.expiring:type_name -> keelson.log.v1.Undone.Files
-	7,   // 131: keelson.log.v1.Undone.Write.span:type_name -> keelson.log.v1.Span
-	132, // [132:132] is the sub-list for method output_type
-	132, // [132:132] is the sub-list for method input_type
-	132, // [132:132] is the sub-list for extension type_name
-	132, // [132:132] is the sub-list for extension extendee
-	0,   // [0:132] is the sub-list for field type_name
+	56,  // 117: keelson.log.v1.Undone.tables:type_name -> keelson.log.v1.Undone.Table
+	58,  // 118: keelson.log.v1.Undone.overtaken:type_name -> keelson.log.v1.Undone.Write
+	67,  // 119: keelson.log.v1.JobsCommand.Note.originals:type_name -> keelson.log.v1.OriginalsCheck
+	37,  // 120: keelson.log.v1.JobsCommand.Note.settled:type_name -> keelson.log.v1.JobsCommand.Settled
+	16,  // 121: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
+	7,   // 122: keelson.log.v1.DeleteRecord.Rollup.kept:type_name -> keelson.log.v1.Span
+	8,   // 123: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
+	25,  // 124: keelson.log.v1.UndoStep.Switch.tables:type_name -> keelson.log.v1.TableRecord
+	12,  // 125: keelson.log.v1.UndoStep.Switch.erasures:type_name -> keelson.log.v1.Erasure
+	27,  // 126: keelson.log.v1.UndoStep.Switch.standing:type_name -> keelson.log.v1.StandingDelete
+	5,   // 127: keelson.log.v1.UndoStep.Switch.order:type_name -> keelson.log.v1.Order
+	57,  // 128: keelson.log.v1.Undone.Table.returned:type_name -> keelson.log.v1.Undone.Files
+	57,  // 129: keelson.log.v1.Undone.Table.withdrawn:type_name -> keelson.log.v1.Undone.Files
+	57,  // 130: keelson.log.v1.Undone.Table.uncovered:type_name -> keelson.log.v1.Undone.Files
+	57,  // 131: keelson.log.v1.Undone.Table.expiring:type_name -> keelson.log.v1.Undone.Files
+	7,   // 132: keelson.log.v1.Undone.Write.span:type_name -> keelson.log.v1.Span
+	133, // [133:133] is the sub-list for method output_type
+	133, // [133:133] is the sub-list for method input_type
+	133, // [133:133] is the sub-list for extension type_name
+	133, // [133:133] is the sub-list for extension extendee
+	0,   // [0:133] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_jobs_proto_init() }
@@ -7168,7 +7255,7 @@ func file_keelson_log_v1_jobs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_jobs_proto_rawDesc), len(file_keelson_log_v1_jobs_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   54,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

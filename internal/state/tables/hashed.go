@@ -8,7 +8,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
-	"github.com/tidewell-grid/keelson/model"
 )
 
 // The values of a delete's tags may name a person. Once no object holds its rows, the state keeps only their hashes. Those
@@ -52,14 +51,7 @@ func (s *State) hashTags(command *logpb.JobsCommand_HashTags) {
 	for _, index := range command.Indexes {
 		indexes[index] = true
 	}
-	hash := func(d *logpb.RowDelete) {
-		for _, tag := range d.Tags {
-			if tag.Key == "" && tag.Name != model.SpecTag { // Only its text says which rows a spec picks.
-				tag.Value = model.HashTag(command.Key, tag.Value)
-			}
-			tag.Key = cmp.Or(tag.Key, command.Key)
-		}
-	}
+	hash := func(d *logpb.RowDelete) { erasures.HashTags(d.Tags, command.Key) }
 	s.garbage.AmendDeletes(indexes, hash)
 	s.jobs.AmendDeletes(indexes, hash)
 }

@@ -21,6 +21,9 @@ func (s *State) takeNote(note *logpb.JobsCommand_Note) error {
 	if note.Originals != nil {
 		s.garbage.ForgetOriginals(note.Originals)
 	}
+	if note.Settled != nil {
+		s.garbage.Settle(note.Settled)
+	}
 	if note.Unchecked != "" && s.WouldNameUnmerged(note.Unchecked) {
 		s.unmerged = append(slices.Clip(s.unmerged), note.Unchecked)
 	}

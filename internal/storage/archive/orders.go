@@ -30,9 +30,9 @@ func SaveOrders(ctx context.Context, on machine.Runtime, store bucket.Store, clu
 	for batch := range slices.Chunk(orders, readAhead) {
 		err := machine.Each(on, batch, func(_ int, order *logpb.Order) error {
 			key := layout.OrderKey(cluster, order.Index, order.At)
-			content, err := proto.Marshal(order)
+			object, err := encodeOrder(key, order)
 			if err == nil {
-				_, err = store.Create(ctx, key, append(content, orderSum(key, content)...))
+				_, err = store.Create(ctx, key, object)
 			}
 			if err != nil && !errors.Is(err, bucket.ErrPrecondition) {
 				return fmt.Errorf("write %s: %w", key, err)
@@ -57,6 +57,30 @@ func ReadOrder(ctx context.Context, store bucket.Store, cluster, key string) (*l
 		return nil, fmt.Errorf("%s: %w", key, cmp.Or(bucket.Confirm(ctx, store, key, object), ErrOrderDamaged))
 	}
 	return order, nil
+}
+
+// AmendOrder replaces the copy of an order, if amend reports that it has changed that. It leaves a damaged one as it is.
+func AmendOrder(ctx context.Context, store bucket.Store, key string, amend func(*logpb.Order) bool) error {
+	object, etag, err := store.Get(ctx, key)
+	if err != nil {
+		return fmt.Errorf("read %s: %w", key, err)
+	}
+	order, sound := decodeOrder(key, object)
+	if !sound || !amend(order) {
+		return nil
+	}
+	if object, err = encodeOrder(key, order); err == nil {
+		_, err = store.Swap(ctx, key, object, etag)
+	}
+	if err != nil {
+		return fmt.Errorf("write %s: %w", key, err)
+	}
+	return nil
+}
+
+func encodeOrder(key string, order *logpb.Order) ([]byte, error) {
+	content, err := proto.Marshal(order)
+	return append(content, orderSum(key, content)...), err
 }
 
 func decodeOrder(key string, object []byte) (order *logpb.Order, sound bool) {

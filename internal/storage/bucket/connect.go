@@ -99,7 +99,7 @@ func Open(ctx context.Context, cfg Config) (*S3, error) {
 		keys: &keyring{load: load, logger: logger, source: settings.Credentials, loaded: time.Now()},
 	}
 	skew := new(atomic.Int64)
-	versions := &shedder{at: location, logger: logger}
+	s.versions = &shedder{at: location, logger: logger}
 	// The settings' client is newHTTPClient's, with any roots that AWS_CA_BUNDLE names.
 	tuned := func(change func(*http.Transport)) func(*s3.Options) {
 		connections := &pool{client: settings.HTTPClient.(*awshttp.BuildableClient).WithTransportOptions(change)}
@@ -111,10 +111,10 @@ func Open(ctx context.Context, cfg Config) (*S3, error) {
 	s.client = s3.NewFromConfig(settings, tuned(func(t *http.Transport) { t.ResponseHeaderTimeout = answerTimeout }), func(o *s3.Options) {
 		o.Credentials = s.keys
 		o.HTTPSignerV4, o.DisableClockSkewCorrection = skewedSigner{o.HTTPSignerV4, skew, s.clock}, true
-		o.APIOptions = append(o.APIOptions, s.traffic.install, versions.install, refuseForeignReplies, blameSettings, leaveEncodingUnsigned)
+		o.APIOptions = append(o.APIOptions, s.traffic.install, s.versions.install, refuseForeignReplies, blameSettings, leaveEncodingUnsigned)
 		tune(o, cfg.Endpoint)
 	})
-	versions.client = s.client
+	s.versions.client = s.client
 	if err := checkEndpoint(s.Place().Endpoint, location.Bucket); err != nil {
 		return nil, err
 	}

@@ -34,6 +34,7 @@ type S3 struct {
 	heedsCondition atomic.Pointer[bool]
 	// patiently is the option of a listing, whose caller sets the only limit.
 	patiently func(*s3.Options)
+	versions  *shedder
 }
 
 // Place returns where the store is.
