@@ -25,8 +25,8 @@ func (w *worker) makesAddable(view *state.View) bool {
 
 // prepareAddition sums the files that came after the index on which the job builds.
 func (w *worker) prepareAddition(ctx context.Context, view *state.View, record *logpb.Job, job *plan.Job) effects {
-	rollup, result, err := w.rollupTask(view, record, job.Budget)
-	if result == nil {
+	rollup, listing, err := w.rollupTask(view, record, job.Budget)
+	if listing == nil {
 		return effects{failure: err}
 	}
 	if view.Jobs().Counted(view.Jobs().RollupOf(record), rollup.Span) != job.AddsTo {
@@ -43,7 +43,7 @@ func (w *worker) prepareAddition(ctx context.Context, view *state.View, record *
 	if w.Executor.Abilities().Stripes {
 		task.StripeTag = plan.StripeTagOf(view.Jobs(), task.Table)
 	}
-	result.AddsTo, result.Inputs = job.AddsTo, uint64(len(task.Inputs))
+	late := listing.since(job.AddsTo, task.Inputs)
 	adder, _ := guard.As[model.Adder](w.Executor)
 	outputs, _, err := w.execute(ctx, call{job: record, limit: executeLimit, shard: model.RollupShard, keys: record.Outputs, live: job.Live},
 		func(ctx context.Context, objects *watchedObjects, sink model.Sink) (model.Rewritten, error) {
@@ -53,7 +53,7 @@ func (w *worker) prepareAddition(ctx context.Context, view *state.View, record *
 			}
 			return model.Rewritten{}, err
 		})
-	return rolledUp(task.StripeTag, result, outputs, err, job.Budget)
+	return rolledUp(task.StripeTag, &late, outputs, err, job.Budget)
 }
 
 // mayShowMore reports whether an undo could bring back rows of a rollup in a span. A late point may have overwritten

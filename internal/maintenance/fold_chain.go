@@ -3,7 +3,6 @@ package maintenance
 import (
 	"bytes"
 	"context"
-	"maps"
 	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
@@ -20,9 +19,9 @@ type follower struct {
 	job  *logpb.Job
 	// below is the id of the other job, or nil for a job that follows none.
 	below []byte
-	// listed is its other inputs, if ahead is set: it has summed outputs that no listing had.
+	// ahead is set once it has summed outputs that no listing had, and listed then holds its other inputs.
+	ahead  *coming
 	listed []model.File
-	ahead  bool
 }
 
 // awaitBelow returns once the job below has ended, or some condition holds.
@@ -47,7 +46,7 @@ func (f *follower) addComing(view *state.View, task *model.RollupTask) bool {
 		return true
 	}
 	if f.catchUp(view); f.takeComing(view) && bytes.Equal(f.awaited.job, f.below) {
-		f.listed, f.ahead = task.Inputs, true
+		f.listed, f.ahead = task.Inputs, f.awaited
 		task.Inputs = slices.Concat(task.Inputs, f.awaited.files)
 		return true
 	}
@@ -67,25 +66,20 @@ func (f *follower) confirm(ctx context.Context, result *logpb.JobResult) error {
 		return err
 	}
 	view := f.Replica.View()
-	task, read, _ := f.term.rollupTask(view, f.job, model.Budget{}) // The next job meets any error.
-	if read == nil || !f.isDue(view) || !showSameRows(task.Inputs, slices.Concat(f.listed, f.handed.Load().files)) {
+	_, listing, _ := f.term.rollupTask(view, f.job, model.Budget{}) // The next job meets any error.
+	if listing == nil || !f.isDue(view) || !listing.showsRowsOf(f.summedFiles()) {
 		return errNotLanded
 	}
-	result.ReadIndex, result.InputIndex, result.Inputs = read.ReadIndex, read.InputIndex, read.Inputs
+	listing.describe(result)
 	return nil
 }
 
-// showSameRows reports whether two lists have the same files, and hide the same in each.
-func showSameRows(a, b []model.File) bool {
-	byID := func(files []model.File) map[model.ID]model.File {
-		all := make(map[model.ID]model.File, len(files))
-		for _, file := range files {
-			all[file.ID] = file
-		}
-		return all
+// summedFiles returns its inputs under the keys at which they have landed. Only the job whose outputs it has summed can
+// rename those. Any later job of that window hands up other rows.
+func (f *follower) summedFiles() []model.File {
+	outputs := f.ahead
+	if last := f.handed.Load(); bytes.Equal(last.job, outputs.job) {
+		outputs = last
 	}
-	sameDelete := func(x, y model.Delete) bool { return x.ID == y.ID && x.Index == y.Index }
-	return maps.EqualFunc(byID(a), byID(b), func(x, y model.File) bool {
-		return slices.Equal(x.Expired, y.Expired) && slices.EqualFunc(x.PendingDeletes, y.PendingDeletes, sameDelete)
-	})
+	return slices.Concat(f.listed, outputs.files)
 }

@@ -26,7 +26,7 @@ func (f *fold) prepare(ctx context.Context, term *worker, job *logpb.Job, planne
 	budget := planned.Budget
 	budget.Memory = f.task.Budget.Memory
 	size := f.size.Load()
-	var result atomic.Pointer[logpb.JobResult] // the call may outlive this one
+	var inputs atomic.Pointer[summed] // the call may outlive this one
 	c := call{job: job, limit: executeLimit, shard: model.RollupShard, keys: job.Outputs, holds: size / sumsPerOutput, live: true}
 	uploads := earlyUploads{term: term, job: job, tasks: f.Runtime.NewGroup(), late: planned.Late}
 	room := size + budget.Memory // The stripes that the fold lacks may make any amount, which must then wait for the bucket.
@@ -55,7 +55,7 @@ func (f *fold) prepare(ctx context.Context, term *worker, job *logpb.Job, planne
 		if read == nil || !chain.addComing(view, &task) {
 			return model.Rewritten{}, err
 		}
-		if result.Store(read); len(task.Inputs) == 0 {
+		if inputs.Store(read); len(task.Inputs) == 0 {
 			return model.Rewritten{}, nil
 		}
 		task.StripeTag = f.task.StripeTag // The record of a job for every stripe names no tag.
@@ -68,10 +68,10 @@ func (f *fold) prepare(ctx context.Context, term *worker, job *logpb.Job, planne
 	if uploads.tasks.Wait(); handsUp {
 		f.handUp(f.Replica.View(), coming{job.Id, sent}.stored(term))
 	}
-	e := rolledUp(f.task.StripeTag, result.Load(), outputs, err, budget)
+	e := rolledUp(f.task.StripeTag, inputs.Load(), outputs, err, budget)
 	uploads.rest = e.uploads
 	e.write = func(ctx context.Context, job *logpb.Job) error {
-		if err := uploads.outcome(ctx, job); err != nil || !chain.ahead {
+		if err := uploads.outcome(ctx, job); err != nil || chain.ahead == nil {
 			return err
 		}
 		return chain.confirm(ctx, e.result)

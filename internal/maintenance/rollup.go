@@ -14,10 +14,12 @@ import (
 )
 
 func (w *worker) prepareRollup(ctx context.Context, view *state.View, job *logpb.Job, budget model.Budget, live bool) effects {
-	task, result, err := w.rollupTask(view, job, budget)
+	task, inputs, err := w.rollupTask(view, job, budget)
 	switch {
-	case result == nil || len(task.Inputs) == 0:
-		return effects{result: result, failure: err}
+	case inputs == nil:
+		return effects{failure: err}
+	case len(task.Inputs) == 0:
+		return effects{result: inputs.describe(new(logpb.JobResult))}
 	case len(job.Outputs) == 0: // the files have changed since the plan
 		return effects{}
 	}
@@ -29,12 +31,12 @@ func (w *worker) prepareRollup(ctx context.Context, view *state.View, job *logpb
 		func(ctx context.Context, objects *watchedObjects, sink model.Sink) (model.Rewritten, error) {
 			return model.Rewritten{}, w.Executor.StreamRollup(ctx, objects, task, sink)
 		})
-	return rolledUp(task.StripeTag, result, outputs, err, budget)
+	return rolledUp(task.StripeTag, inputs, outputs, err, budget)
 }
 
-// rollupTask reads the inputs and their input index from one view, so they agree. There is no result if the
+// rollupTask reads the inputs and their input index from one view, so they agree. There is nothing to sum if the
 // policy has changed, or the inputs have gone wrong since the job was opened.
-func (w *worker) rollupTask(view *state.View, job *logpb.Job, budget model.Budget) (model.RollupTask, *logpb.JobResult, error) {
+func (w *worker) rollupTask(view *state.View, job *logpb.Job, budget model.Budget) (model.RollupTask, *summed, error) {
 	r, span, series := view.Jobs().RollupOf(job), spans.Of(job), spans.StripingOf(job)
 	if r == nil || view.Jobs().CheckInputs(r, span, view.Position().Index) != nil {
 		return model.RollupTask{}, nil, nil //nolint:nilerr // the windows stay due, and nothing has failed
@@ -53,18 +55,18 @@ func (w *worker) rollupTask(view *state.View, job *logpb.Job, budget model.Budge
 		Table: job.Table, Into: r.Into, Window: time.Duration(r.Window), Spec: r.Spec, Details: r.FieldDetails(), Span: span, Inputs: inputs,
 		StripeTag: series.Tag, Stripes: series.Stripes, Budget: budget,
 	}
-	result := &logpb.JobResult{ReadIndex: view.Position().Index, InputIndex: r.InputIndex(span), Inputs: uint64(len(inputs)), Carried: carried}
-	result.Untagged = len(inputs) > 0 && !w.Executor.Abilities().KeepsTags
-	result.Addable = w.makesAddable(view)
-	return task, result, nil
+	return task, &summed{
+		files: inputs, readIndex: view.Position().Index, inputIndex: r.InputIndex(span), carried: carried,
+		keepsTags: w.Executor != nil && w.Executor.Abilities().KeepsTags, addable: w.makesAddable(view),
+	}, nil
 }
 
 // rolledUp returns the effects of a call to the executor.
-func rolledUp(stripeTag string, result *logpb.JobResult, outputs made, err error, budget model.Budget) effects {
-	if err != nil || result == nil {
+func rolledUp(stripeTag string, inputs *summed, outputs made, err error, budget model.Budget) effects {
+	if err != nil || inputs == nil {
 		return effects{failure: err, streamed: outputs.streamed, splits: budget.Splittable}
 	}
-	e := effects{result: result}
+	e := effects{result: inputs.describe(new(logpb.JobResult))}
 	e.add(outputs, stripeTag)
 	return e
 }
