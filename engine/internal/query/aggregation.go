@@ -244,7 +244,7 @@ func chargedAlready(int64) error { return nil }
 
 // aggregateShare reads the files again if a series was overwritten, since its points cannot be taken out of the rows.
 func aggregateShare(ctx context.Context, l listed, s shape, share tally.Share) (*aggregate, error) {
-	config := tally.Config{Selection: l.selection, Share: share, Memory: l.memory, Provisional: !l.large}
+	config := tally.Config{Selection: l.selection, Share: share, WholeSeries: true, Memory: l.memory, Provisional: !l.large}
 	if s.Detail == points.States {
 		config.TextsOf = config.Fields
 	}

@@ -134,7 +134,7 @@ func (a *aggregate) timeline() *timeline {
 	}
 	t := &timeline{runs: make([]packedRun, len(a.runs)), times: make([]int64, 0, cells), bits: make([]uint64, 0, cells)}
 	for i, r := range a.runs {
-		if i == 0 || r.line != a.runs[i-1].line {
+		if i == 0 || r.line.lineKey != a.runs[i-1].line.lineKey { // Each share of a read has made lines of its own.
 			t.lines = append(t.lines, r.line.lineKey)
 		}
 		t.runs[i] = packedRun{len(t.lines) - 1, len(t.times), len(t.times) + len(r.times), r.kind}

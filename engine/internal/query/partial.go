@@ -167,7 +167,8 @@ func (a *aggregate) absorbRow(l *line, row *Row) error {
 	return a.mergeDetail(into, row.Detail)
 }
 
-// joiner finds or makes lines of an aggregate, which must be asked for in order. The aggregate is whole again after end.
+// joiner finds or makes lines of an aggregate, which must be asked for in order. A key that comes twice has one line.
+// The aggregate is whole again after end.
 type joiner struct {
 	*aggregate
 	// old holds its lines that have yet to be passed.
@@ -181,6 +182,9 @@ func (a *aggregate) joining(lines int) joiner {
 }
 
 func (j *joiner) next(key lineKey) *line {
+	if last := len(j.order) - 1; last >= 0 && j.order[last].lineKey == key {
+		return j.order[last]
+	}
 	passed, found := j.seek(j.old, key)
 	if found {
 		passed++

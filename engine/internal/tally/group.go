@@ -69,11 +69,14 @@ func (t *Tally) newGroup(decoded *reading.Group) *group {
 		g.tags[i].reset(tag)
 	}
 	runs := g.Runs
-	if width := t.slotWindow(); width > 0 {
-		runs = g.cutAtWindows(width)
+	if t.WholeSeries {
+		runs = g.within(t.Share, runs) // The window is not among its tags yet.
 	}
-	if t.Share.slots.length > 0 {
-		runs = slices.DeleteFunc(runs, func(r reading.Run) bool { return !t.Share.slots.matches(g.hash(r.From)) })
+	if width := t.slotWindow(); width > 0 {
+		runs = g.cutAtWindows(runs, width)
+	}
+	if !t.WholeSeries {
+		runs = g.within(t.Share, runs)
 	}
 	if t.Share.fields.length > 0 {
 		g.Columns = slices.DeleteFunc(g.Columns, func(c points.Column) bool { return !t.Share.holdsField(c.Field) })
@@ -84,6 +87,14 @@ func (t *Tally) newGroup(decoded *reading.Group) *group {
 		g.findScatters()
 	}
 	return g
+}
+
+// within keeps the runs of a share, by the tags that the group has so far.
+func (g *group) within(share Share, runs []reading.Run) []reading.Run {
+	if share.slots.length == 0 {
+		return runs
+	}
+	return slices.DeleteFunc(runs, func(r reading.Run) bool { return !share.slots.matches(g.hash(r.From)) })
 }
 
 // findLead also works out the partition of each of its values.
@@ -155,11 +166,11 @@ func windowOf(at int64, width time.Duration) model.Span {
 }
 
 // cutAtWindows returns runs that lie within one window each, and gives their first rows that window as a tag.
-func (g *group) cutAtWindows(width time.Duration) []reading.Run {
+func (g *group) cutAtWindows(uncut []reading.Run, width time.Duration) []reading.Run {
 	tag := points.Tag{Name: windowName, Values: g.windows.Values[:0], Of: points.Resize(g.windows.Of, len(g.Times))}
 	entries, entry, window := map[int64]int32{}, int32(0), model.Span{Min: 1}
 	runs := g.runs[:0]
-	for _, run := range g.Runs {
+	for _, run := range uncut {
 		for from, to := run.From, run.To; from < run.To; from, to = to, run.To {
 			if !window.Holds(g.Times[from]) {
 				var known bool

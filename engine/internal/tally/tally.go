@@ -45,6 +45,8 @@ type Totals interface {
 type Config struct {
 	reading.Selection
 	Share Share
+	// WholeSeries has the series alone decide a slot's share. The shares of a read then divide its points whatever Window each has.
+	WholeSeries bool
 	// Window is zero for one slot to a series.
 	Window time.Duration
 	// Parts are those of a rollup's Sums.
