@@ -43,7 +43,7 @@ type InfluxSeries struct {
 func (c *Client) InfluxQL(ctx context.Context, statements string, fresh model.Freshness) (results []InfluxResult, read model.Read, err error) {
 	err = c.try(ctx, fresh.MinIndex, func(ctx context.Context) error {
 		asked := time.Now()
-		response, err := c.postQuery(ctx, statements, "application/json", fresh)
+		response, err := c.postQuery(ctx, statements, http.Header{"Accept": {"application/json"}}, fresh)
 		if err != nil {
 			return err
 		}
@@ -60,14 +60,14 @@ func (c *Client) InfluxQL(ctx context.Context, statements string, fresh model.Fr
 	return results, read, nil
 }
 
-func (c *Client) postQuery(ctx context.Context, statements, media string, fresh model.Freshness) (*http.Response, error) {
+func (c *Client) postQuery(ctx context.Context, statements string, header http.Header, fresh model.Freshness) (*http.Response, error) {
 	form := url.Values{"q": {statements}}.Encode()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, base+"/query", strings.NewReader(form))
 	if err != nil {
 		return nil, err
 	}
+	request.Header = header
 	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
-	request.Header.Set("Accept", media)
 	api.SetFreshnessHeaders(request.Header, fresh)
 	return c.routed.Do(request)
 }

@@ -261,6 +261,7 @@ No way of writing CSV prevents that. The bytes up to the end of any row are just
 | A checksum of the transfer, as gzip and HTTP's last chunk are | They are there, and make `curl` fail. It has written the bytes by then. |
 
 Only the receiver can withhold the file's name, as `keelson query --out` and `curl --remove-on-error` do. Parquet has its footer.
+A proxy can hide a cut from both, [unless the node marks the end or tells the length](bugs/export-cut-behind-a-proxy.md).
 
 ## Writers that come before the mirror
 

@@ -15,5 +15,8 @@ datasources:
       timeInterval: 1m
       # A panel shows an error when its reader is further behind than this.
       httpHeaderName1: Keelson-Max-Staleness
+      # Where the raw points have expired, a step that the remaining windows do not divide is widened and not refused.
+      httpHeaderName2: Keelson-Nearest
     secureJsonData:
       httpHeaderValue1: 30s
+      httpHeaderValue2: "true"

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -40,6 +41,31 @@ func TestACallerThatMayNotReadGetsNoCoreNoMemoryAndNothingParsed(t *testing.T) {
 		h.ServeHTTP(reply, request)
 		if reply.Code != status {
 			t.Errorf("%.50s got %d %s", text, reply.Code, reply.Body)
+		}
+	}
+}
+
+// granting is a node on which each caller has just one right.
+type granting struct {
+	Node
+	right model.Right
+}
+
+func (g granting) Demand(_ *http.Request, right model.Right, _ string) error {
+	if right != g.right {
+		return model.Refuse(model.Denied, "it lacks the right")
+	}
+	return nil
+}
+
+func TestOnlyASenderAddsToTheListedDatabases(t *testing.T) {
+	resources := budget.New(budget.Config{Role: model.Reader})
+	for right, want := range map[model.Right]int{model.ReadRight: 0, model.IngestRight: 1} {
+		h := &handler{node: granting{right: right}, cores: resources.Cores(model.QueryWork), memory: resources.Memory(model.QueryMemory)}
+		reply := httptest.NewRecorder()
+		h.ServeHTTP(reply, httptest.NewRequest(http.MethodGet, "/query?q=CREATE+DATABASE+text", nil))
+		if listed := h.created.all(t.Context()); reply.Code != http.StatusOK || len(listed) != want {
+			t.Errorf("with the right %v it got %d, and %v are listed", right, reply.Code, listed)
 		}
 	}
 }

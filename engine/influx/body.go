@@ -19,6 +19,9 @@ const (
 	heldBytes = 16 << 20
 )
 
+var errOtherLength = model.Refuse(model.Overloaded,
+	"the table came out at another length than was announced: try again, or use HTTP/1.1, as with `proxy_http_version 1.1` in nginx")
+
 // body holds the bytes of an answer until they are sent. It keeps them in pieces, so that growing copies none.
 type body struct {
 	to   http.ResponseWriter
@@ -36,6 +39,9 @@ type body struct {
 	label func() error
 	begun bool
 	sent  int
+	// measuring has a stream dropped in place of being sent, so as to learn its length. announced is that length, once it is known.
+	measuring bool
+	announced int
 	// aside, if set, runs a wait for the client, which must hold no core.
 	aside func(wait func() error) error
 }
@@ -65,6 +71,21 @@ func (b *body) truncate(size int) {
 	}
 	b.text = b.text[:size-b.bytes]
 }
+
+// rewind forgets an answer that has not begun, and what a measuring has dropped of it.
+func (b *body) rewind() {
+	b.sent = 0
+	b.truncate(0)
+}
+
+// forget takes all that it holds for sent.
+func (b *body) forget() {
+	b.sent = b.size()
+	b.pieces, b.bytes, b.text = nil, 0, b.text[:0]
+}
+
+// reachesEnd reports whether sending what it holds would complete the announced length, and so call the answer whole.
+func (b *body) reachesEnd() bool { return b.announced > 0 && b.size() >= b.announced }
 
 func (b *body) isFull() bool { return len(b.text) >= pieceBytes }
 
@@ -98,10 +119,15 @@ func (b *body) pay(bytes int) error {
 
 // stream is hold for an answer that may be sent before it is whole.
 func (b *body) stream() error {
-	if !b.isFull() || !b.begun && b.size() < heldBytes {
+	switch {
+	case b.announced > 0 && b.size() > b.announced:
+		return errOtherLength
+	case !b.isFull() || !b.begun && b.size() < heldBytes || b.reachesEnd():
 		return b.hold()
-	}
-	if b.aside == nil {
+	case b.measuring:
+		b.forget()
+		return nil
+	case b.aside == nil:
 		return b.send(streamTimeout)
 	}
 	return b.aside(func() error { return b.send(streamTimeout) })
@@ -124,9 +150,7 @@ func (b *body) send(patience time.Duration) error {
 			}
 		}
 	}
-	b.sent = b.size()
-	b.pieces, b.bytes, b.text = nil, 0, b.text[:0]
-	if patience == streamTimeout {
+	if b.forget(); patience == streamTimeout {
 		_ = control.Flush()                       // The next write fails too.
 		_ = control.SetWriteDeadline(time.Time{}) // Over HTTP/2 it would end the stream while the next part is read.
 	}

@@ -128,6 +128,12 @@ func (s server) ask(statement string) client.InfluxResult {
 	return s.askWith(statement, api.LinearizableHeader, "true")
 }
 
+// askNearest is ask for a caller that takes the nearest step or time in place of a refusal.
+func (s server) askNearest(statement string) client.InfluxResult {
+	s.t.Helper()
+	return s.askWith(statement, api.LinearizableHeader, "true", api.NearestHeader, "true")
+}
+
 // askWith takes headers as send does.
 func (s server) askWith(statement string, headers ...string) client.InfluxResult {
 	s.t.Helper()

@@ -124,8 +124,14 @@ func TestAnswersDoNotShrinkWhereRawPointsHaveExpired(t *testing.T) {
 				}
 				steps := []time.Duration{90 * time.Second, 10 * time.Minute, time.Hour, 6 * time.Hour}
 				p := panel{d.oneOf(slices.Sorted(maps.Keys(modelFunctions))...), edges[0], edges[1], steps[d.IntN(len(steps))]}
-				got := c.ask(p.String())
+				got := c.askNearest(p.String())
 				asked, stated, unfit := p, "", p.step%narrowest(p.from) != 0
+				switch plain := c.ask(p.String()); {
+				case unfit && p.function != "median" && !strings.Contains(plain.Error, "turbines_"):
+					t.Errorf("%s\ngot %.200s, though it did not ask for the nearest step", asked, spell(plain))
+				case (!unfit || p.function == "median") && spell(plain) != spell(got):
+					t.Errorf("%s\ngot %.200s, and as the nearest %.200s", asked, spell(plain), spell(got))
+				}
 				switch {
 				case p.function == "median" && p.from.Before(rawFrom):
 					p.from, stated = rawFrom, "the answer is for time >= "
@@ -163,7 +169,14 @@ func TestAnswersDoNotShrinkWhereRawPointsHaveExpired(t *testing.T) {
 			raw := slices.IndexFunc(readings, func(r reading) bool { return !r.at.Before(rawFrom) })
 			c.answers("SELECT power FROM turbines LIMIT 1", fmt.Sprintf("turbines [%d %v]", readings[raw].at.UnixMilli(), readings[raw].power))
 			highest := slices.MaxFunc(readings, func(a, b reading) int { return cmp.Compare(a.power, b.power) })
-			c.answers("SELECT max(power) FROM turbines", fmt.Sprintf("turbines [%d %v]", highest.at.Truncate(narrowest(highest.at)).UnixMilli(), highest.power))
+			exact := fmt.Sprintf("turbines [%d %v]", highest.at.UnixMilli(), highest.power)
+			nearest := fmt.Sprintf("turbines [%d %v]", highest.at.Truncate(narrowest(highest.at)).UnixMilli(), highest.power)
+			if got := spell(c.askNearest("SELECT max(power) FROM turbines")); got != nearest && got != exact {
+				t.Errorf("the nearest max is %s, want %s", got, nearest)
+			}
+			if got := spell(c.ask("SELECT max(power) FROM turbines")); got != exact && !strings.Contains(got, "the time of a min or max is not known") {
+				t.Errorf("the max is %s, want %s or a refusal", got, exact)
+			}
 			latest := readings[len(readings)-1]
 			c.answers("SELECT power FROM turbines ORDER BY time DESC LIMIT 1", fmt.Sprintf("turbines [%d %v]", latest.at.UnixMilli(), latest.power))
 			c.answers("SHOW TAG VALUES WITH KEY = turbine WHERE site = 's0'", "turbines [turbine t0] [turbine t6]")

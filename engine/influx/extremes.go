@@ -8,6 +8,7 @@ import (
 
 	eval "github.com/influxdata/influxdb/query"
 
+	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/query"
 	"github.com/tidewell-grid/keelson/model"
@@ -27,7 +28,7 @@ const (
 
 // locateExtremes finds when each minimum and maximum was first reached. A summary does not say, and the raw points of
 // a year are too many to read. So it cuts the time into steps, and searches on in the first step that has a group's extreme.
-// Where the raw points have expired, the search ends with the start of the narrowest window that is left.
+// Where the raw points have expired, the search ends at the narrowest window that is left.
 func (s *selection) locateExtremes(ctx context.Context, r *read, selector query.Selector, groupBy []string) error {
 	for _, in := range r.inputs {
 		if !in.timed || in.function != "min" && in.function != "max" {
@@ -120,14 +121,48 @@ func (z zoom) narrow(ctx context.Context, l lead) (map[int64]*lead, error) {
 			return leads, err
 		}
 	}
-	if l.span.Min < l.span.Max {
-		z.selection.out.warn("the time of a min or max is that of the window which holds it, since a rollup does not record the point's own")
+	if points.WindowEnd(l.span.Min, z.grains[0]) >= l.span.Max || z.read.use >= usesValues { // A rollup's own rows have the times of their windows.
+		return nil, nil
 	}
-	return nil, nil
+	if found, err := z.takeFirsts(ctx, l); found || err != nil {
+		return nil, err
+	}
+	return nil, z.selection.allowInexactTime("the time of a min or max is that of the window which holds it, since a rollup does not record the point's own")
 }
 
-// cut returns, by their starts, the steps in which a lead's members first reach their extremes.
-func (z zoom) cut(ctx context.Context, l lead, step time.Duration) (map[int64]*lead, error) {
+var errUnknownTime = model.Refuse(query.Expired, "the time of a min or max is not known, since its points have expired and a rollup keeps only its value: "+
+	"select a second function beside it, as in max(kw), count(kw), or use GROUP BY time, or send the header `%s: true` to get the start of its window", api.NearestHeader)
+
+// allowInexactTime warns that the time of an extreme is not the point's own, or refuses a request that has not allowed that.
+func (s *selection) allowInexactTime(warning string) error {
+	if !s.nearest {
+		return errUnknownTime
+	}
+	s.out.warn(warning)
+	return nil
+}
+
+// takeFirsts times the extremes that are the first points of a lead, since a window records those. It reports whether all are.
+func (z zoom) takeFirsts(ctx context.Context, l lead) (all bool, _ error) {
+	selector, bySeries := z.selectorOf(l)
+	release := z.selection.snapshot.Mark()
+	defer release()
+	groups, err := z.selection.snapshot.Aggregate(ctx, selector, query.Aggregation{GroupBy: z.groupBy, Needs: query.First})
+	if model.ReasonOf(err) == query.Expired {
+		return false, nil
+	}
+	found := 0
+	for _, g := range groups {
+		if m, first := bySeries[g.Tags], g.Fields.Of(z.field)[0].First; m != nil && sameNumber(first, valueOf(m.rows.Of(z.field)[0], z.function, 0)) {
+			m.noteExtreme(z.extreme, first.Time)
+			found++
+		}
+	}
+	return found == len(l.members), err
+}
+
+// selectorOf returns that of a lead, and its members by their series.
+func (z zoom) selectorOf(l lead) (query.Selector, map[points.Series]*member) {
 	wanted, bySeries := map[string]eval.Tags{}, map[points.Series]*member{}
 	for _, m := range l.members {
 		tags := z.read.tagsOf(m.series)
@@ -135,6 +170,19 @@ func (z zoom) cut(ctx context.Context, l lead, step time.Duration) (map[int64]*l
 	}
 	selector := z.read.narrowed(z.selector, wanted)
 	selector.Span = l.span
+	return selector, bySeries
+}
+
+func (m *member) noteExtreme(e extreme, at int64) {
+	if m.extremes == nil {
+		m.extremes = map[extreme]int64{}
+	}
+	m.extremes[e] = at
+}
+
+// cut returns, by their starts, the steps in which a lead's members first reach their extremes.
+func (z zoom) cut(ctx context.Context, l lead, step time.Duration) (map[int64]*lead, error) {
+	selector, bySeries := z.selectorOf(l)
 	release := z.selection.snapshot.Mark()
 	defer release()
 	groups, err := z.selection.snapshot.Aggregate(ctx, selector, query.Aggregation{GroupBy: z.groupBy, Step: query.Step{Every: step}, Needs: query.Sums})
@@ -149,16 +197,18 @@ func (z zoom) cut(ctx context.Context, l lead, step time.Duration) (map[int64]*l
 		if leads[start] == nil {
 			leads[start] = &lead{span: model.Span{Min: max(l.span.Min, start), Max: min(l.span.Max, points.WindowEnd(start, step))}}
 		}
-		if leads[start].add(m, rows[i]); m.extremes == nil {
-			m.extremes = map[extreme]int64{}
-		}
-		m.extremes[z.extreme] = start
+		leads[start].add(m, rows[i])
+		m.noteExtreme(z.extreme, start)
 	}
 	return leads, err
 }
 
-// same reports whether a part of a summary has the extreme of the whole. An integer of 2^53 or more counts in full.
+// same reports whether a part of a summary has the extreme of the whole.
 func (z zoom) same(part, whole *query.Row) bool {
-	a, b := valueOf(part, z.function, 0), valueOf(whole, z.function, 0)
-	return a.Kind != 0 && asNumber[float64](a) == asNumber[float64](b) && (a.Kind != b.Kind || a.Kind == points.Float || a.Bits == b.Bits)
+	return sameNumber(valueOf(part, z.function, 0), valueOf(whole, z.function, 0))
+}
+
+// sameNumber counts an integer of 2^53 or more in full.
+func sameNumber(a, b points.Point) bool {
+	return a.Kind != 0 && a.Kind != points.Text && asNumber[float64](a) == asNumber[float64](b) && (a.Kind != b.Kind || a.Kind == points.Float || a.Bits == b.Bits)
 }

@@ -33,6 +33,10 @@ type format struct {
 	// chunkRows is zero for one JSON document. Otherwise each line is a document with up to that many rows of one series.
 	chunkRows int
 	pretty    bool
+	// endMark follows the last byte of a table.
+	endMark string
+	// needsLength is set if nothing else would tell a whole answer from a cut one.
+	needsLength bool
 }
 
 // isTyped reports whether the answer is one table, whose columns have one kind each.
@@ -48,6 +52,14 @@ func parseFormat(r *http.Request) (f format, err error) {
 	}
 	f.media = preferredMedia(r.Header.Values("Accept"))
 	f.epoch, f.pretty = unit, strings.EqualFold(r.FormValue("pretty"), "true")
+	if f.isTyped() {
+		f.endMark = r.Header.Get(api.EndMarkHeader)
+	}
+	if len(f.endMark) > api.MostMarkBytes {
+		return f, model.Refuse(model.Invalid, "%s is over %d bytes", api.EndMarkHeader, api.MostMarkBytes)
+	}
+	// HTTP/1.0, which nginx speaks by default, has no last chunk. JSON shows its own end.
+	f.needsLength = !r.ProtoAtLeast(1, 1) && f.media != influxJSON && f.endMark == ""
 	if strings.EqualFold(r.FormValue("chunked"), "true") {
 		rows, err := strconv.ParseUint(cmp.Or(r.FormValue("chunk_size"), "0"), 10, 31)
 		if err != nil {

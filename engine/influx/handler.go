@@ -7,6 +7,7 @@ package influx
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net/http"
 	"time"
 
@@ -72,16 +73,21 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	err = h.answer(r, req, out)
 	gone := model.ReasonOf(err) == query.ObjectGone || errors.Is(err, model.ErrNoObject)
 	if gone && !out.body.begun { // A newer listing may name the file's successor.
+		out.body.measuring, out.body.announced = req.format.needsLength, 0
 		out.restart()
 		err = h.answer(r, req, out)
 	}
 	out.end(err)
 }
 
-// answer runs the statements on one snapshot. Like InfluxDB, it reports a statement's own fault in its result, and
-// runs none after that. It returns the errors for which the client should try again or ask another node, and any that a table has no place for.
+// answer runs the statements on one snapshot. It returns the errors for which the client should try again or ask
+// another node, and any that a table has no place for.
 func (h *handler) answer(r *http.Request, req request, out *response) error {
-	s := &session{handler: h, database: req.database, retentionPolicy: req.retentionPolicy, now: time.Now(), out: out}
+	s := &session{
+		handler: h, database: req.database, retentionPolicy: req.retentionPolicy, nearest: req.nearest,
+		mayWrite: func() bool { return h.node.Demand(r, model.IngestRight, "a database") == nil },
+		now:      time.Now(), seed: rand.Uint64(), out: out,
+	}
 	if req.reads() {
 		if err := h.demandRead(r); err != nil {
 			return err
@@ -94,15 +100,23 @@ func (h *handler) answer(r *http.Request, req request, out *response) error {
 		s.snapshot, s.now = snapshot, presentOf(s.now, h.planner.Now(), snapshot.State().Read().Staleness)
 		out.read = snapshot.Label
 	}
+	if err := s.executeAll(r.Context(), req.statements); err != nil || !out.announceLength() {
+		return err
+	}
+	return s.executeAll(r.Context(), req.statements)
+}
+
+// executeAll reports a statement's own fault in its result, and runs none after that, as InfluxDB does.
+func (s *session) executeAll(ctx context.Context, statements influxql.Statements) error {
 	var failure error
-	for id, statement := range req.statements {
-		out.beginStatement(id)
+	for id, statement := range statements {
+		s.out.beginStatement(id)
 		if failure != nil {
 			failure = errNotExecuted
-		} else if failure = discreet(r.Context(), s.execute(r.Context(), statement)); failure != nil && statusOf(failure) != http.StatusBadRequest {
+		} else if failure = discreet(ctx, s.execute(ctx, statement)); failure != nil && statusOf(failure) != http.StatusBadRequest {
 			return failure
 		}
-		if err := out.endResult(failure); err != nil {
+		if err := s.out.endResult(failure); err != nil {
 			return err
 		}
 	}
@@ -115,9 +129,14 @@ var errNotExecuted = errors.New("not executed")
 type session struct {
 	*handler
 	database, retentionPolicy string
-	now                       time.Time
-	snapshot                  *query.Snapshot
-	out                       *response
+	// nearest is as in the request, and mayWrite reports whether its caller has the ingest right.
+	nearest  bool
+	mayWrite func() bool
+	now      time.Time
+	// seed lets sample pick the same points in each pass.
+	seed     uint64
+	snapshot *query.Snapshot
+	out      *response
 }
 
 func (s *session) execute(ctx context.Context, statement influxql.Statement) (err error) {

@@ -5,50 +5,70 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/influxdata/influxql"
 
+	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/query"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// A panel picks its range and its step by the clock and by its width, and knows nothing of what has expired. Where those have no
-// answer, the nearest range or step that has an exact one is answered, and a warning states it. Grafana draws no warning.
-// So this is done only where the rows themselves show the change, and no value seems larger or smaller for it, as a sum would.
+// A panel picks its range and its step by the clock and by its width, and knows nothing of what has expired. Grafana draws no
+// warning, so each row must be exact for the time and the step that were asked for. Early rows that have no answer are left out.
+// Only a request that asks for it gets a wider step, and then only if no value seems larger for that, as a sum would.
 
-// mostLost is the part of its range that a total may lose at its ends.
-const mostLost = 0.1
-
-// moveToAnswerable changes the range or the step of a plan's level so as to avoid a refusal, if it can.
-func (p *plan) moveToAnswerable(refusal error, now time.Time) (moved bool) {
-	cut, isCut := errors.AsType[*query.Cut](refusal)
+// moveToAnswerable changes the start of a plan's level so as to avoid a refusal, or its step if it may, and reports whether it could.
+func (p *plan) moveToAnswerable(refusal error, mayWiden bool) (moved bool) {
 	unfit, isUnfit := errors.AsType[*query.Unfit](refusal)
 	switch {
-	case p.nested:
-	case isCut && p.step.Every == 0 && p.isScaleFree():
-		return p.keepWholeWindows(cut, now)
-	case isUnfit && !unfit.NeedsPoints && p.step.Every > 0 && p.isScaleFree():
-		return p.widenStep(unfit.Grain)
-	case isUnfit && (unfit.NeedsPoints || p.needsDetail()) && p.hasRowsOfTheirOwnTime():
+	case p.nested || !isUnfit:
+	case p.couldWiden(refusal):
+		return mayWiden && p.widenStep(unfit.Grain)
+	case (unfit.NeedsPoints || p.needsDetail()) && p.hasRowsOfTheirOwnTime():
 		return p.beginAfter(unfit.Last)
 	}
 	return false
 }
 
-// isScaleFree reports whether a plan has only functions of the planner whose values do not grow with the time that they cover.
+// couldWiden reports whether a refusal is only of the plan's step, and a wider one would make no value seem larger.
+func (p *plan) couldWiden(refusal error) bool {
+	unfit, isUnfit := errors.AsType[*query.Unfit](refusal)
+	return isUnfit && !unfit.NeedsPoints && !p.nested && p.step.Every > 0 && p.isScaleFree()
+}
+
+// isScaleFree reports whether a plan has only functions of the planner, in columns whose values do not grow with the step.
 func (p *plan) isScaleFree() bool {
-	return len(p.calls) > 0 && !slices.ContainsFunc(p.calls, func(c call) bool {
+	return len(p.calls) > 0 && !slices.ContainsFunc(p.written, growsWithStep) && !slices.ContainsFunc(p.calls, func(c call) bool {
 		chain := chainOf(c.Call)
-		if (c.Name == "derivative" || c.Name == "non_negative_derivative") && unitOf(c.Call, 0) > 0 {
+		if isRate(c.Call) {
 			chain = chain[1:]
 		}
-		return len(chain) != 1 || !slices.Contains([]string{"mean", "min", "max", "first", "last"}, chain[0].Name)
+		return len(chain) != 1 || chain[0].Name != "mean" && !picksPoint(chain[0])
 	})
+}
+
+func isRate(c *influxql.Call) bool {
+	return (c.Name == "derivative" || c.Name == "non_negative_derivative") && unitOf(c, 0) > 0
+}
+
+func picksPoint(c *influxql.Call) bool {
+	return slices.Contains([]string{"min", "max", "first", "last"}, c.Name)
+}
+
+// growsWithStep reports whether a column joins a picked point with another value of its step. In last - first or max - mean,
+// the two lie further apart the longer the step is.
+func growsWithStep(column influxql.Expr) bool {
+	values, picks := 0, false
+	influxql.WalkFunc(column, func(n influxql.Node) {
+		if c, isCall := n.(*influxql.Call); isCall && (c.Name == "mean" || picksPoint(c)) {
+			values, picks = values+1, picks || picksPoint(c)
+		}
+	})
+	return values > 1 && picks
 }
 
 // needsDetail reports whether a plan needs more of a window than each has.
@@ -61,22 +81,6 @@ func (p *plan) needsDetail() bool {
 // hasRowsOfTheirOwnTime reports whether each row depends only on the points of its own instant or step.
 func (p *plan) hasRowsOfTheirOwnTime() bool {
 	return !p.fillsFromNeighbours() && (len(p.calls) == 0 || p.step.Every > 0 && !p.hasShape(comparing, accumulating, integrating, forecasting))
-}
-
-// keepWholeWindows takes the cut windows off a range. Any total but a mean is refused just if those might hold its value,
-// so that goes only for a range whose ends nobody has chosen to the instant.
-func (l *level) keepWholeWindows(cut *query.Cut, now time.Time) bool {
-	onlyMeans := !slices.ContainsFunc(l.calls, func(c call) bool { return c.Name != "mean" })
-	if !l.movesWithClock && (!onlyMeans || l.span.Max == math.MaxInt64) {
-		return false
-	}
-	width := func(span model.Span) float64 { return float64(min(span.Max, now.UnixNano())) - float64(span.Min) }
-	kept := overlap(l.span, cut.Between)
-	if kept.Min > kept.Max || l.span.Min == math.MinInt64 || width(kept) < (1-mostLost)*width(l.span) {
-		return false
-	}
-	l.span = kept
-	return true
 }
 
 func (l *level) widenStep(window time.Duration) bool {
@@ -104,27 +108,27 @@ func (l *level) describeMove(span model.Span, step time.Duration) string {
 	if l.span.Min != span.Min {
 		bounds = append(bounds, fmt.Sprintf("time >= '%s'", points.FormatTime(l.span.Min)))
 	}
-	if l.span.Max != span.Max {
-		bounds = append(bounds, fmt.Sprintf("time < '%s'", points.FormatTime(l.span.Max+1)))
-	}
 	if l.step.Every != step {
 		bounds = append(bounds, "steps of "+influxql.FormatDuration(l.step.Every))
 	}
 	return fmt.Sprintf("the answer is for %s, because points of the range have expired and remain only in a rollup", strings.Join(bounds, " and "))
 }
 
-// answerNearest answers a plan, or else the nearest one that what is left of its expired points can answer.
+// answerNearest answers a plan, or else the nearest one that what is left of its expired points can answer, and that the request allows.
 func (s *selection) answerNearest(ctx context.Context, p *plan, l layout) error {
 	const mostMoves = 3 // A wider window may lie behind the first that is in the way.
 	span, step := p.span, p.step.Every
 	err := s.answer(ctx, p, l)
-	for moves := 0; moves < mostMoves && !s.described && p.moveToAnswerable(err, s.now); moves++ {
+	for moves := 0; moves < mostMoves && !s.described && p.moveToAnswerable(err, s.nearest); moves++ {
 		s.moved, s.cut, s.demand = cmp.Or(s.moved, err), nil, demand{steps: map[*plan]steps{}}
 		s.out.warnings = []string{p.describeMove(span, step)}
 		if p, err = s.planOf(p.level, scope{span: model.AllTime()}); err != nil {
 			return err
 		}
 		err = s.answer(ctx, p, l)
+	}
+	if !s.nearest && p.couldWiden(err) {
+		return model.Refuse(query.Expired, "%v; with the header `%s: true`, a step that is too narrow is widened", err, api.NearestHeader)
 	}
 	if model.ReasonOf(err) == query.Expired {
 		return cmp.Or(s.moved, err)

@@ -2,6 +2,8 @@ package influx_test
 
 import (
 	"fmt"
+	"net/http"
+	"net/url"
 	"regexp"
 	"strings"
 	"testing"
@@ -36,14 +38,12 @@ func TestAPanelOfExpiredPointsIsAnsweredForTheRangeAndTheStepThatItStates(t *tes
 		{"*", "time > 0", "LIMIT 2"},
 		{"kw * 2", since, ""},
 		{"kw", since + " AND kw > 990", "ORDER BY time DESC LIMIT 1000"},
-		{"mean(kw)", since + fmt.Sprintf(" AND time < %ds", now.Unix()), ""},
-		{"mean(kw), max(kw)", since + " AND time < now()", ""},
 		{"percentile(kw, 90)", since + fmt.Sprintf(" AND time < %ds", now.Unix()), "GROUP BY time(1d) fill(none)"},
 		{"mean(kw)", week, "GROUP BY time(15m), turbine"},
 		{"derivative(max(kw), 1h)", week, "GROUP BY time(30s)"},
 	} {
 		statement := fmt.Sprintf("SELECT %s FROM wind WHERE %s %s", panel[0], panel[1], panel[2])
-		got := c.ask(statement)
+		got := c.askNearest(statement)
 		if len(got.Messages) != 1 || len(got.Series) != 1 {
 			t.Errorf("%s\ngot %.200s, with %v", statement, spell(got), got.Messages)
 			continue
@@ -51,21 +51,31 @@ func TestAPanelOfExpiredPointsIsAnsweredForTheRangeAndTheStepThatItStates(t *tes
 		warning, rest := got.Messages[0].Text, panel[2]
 		if step := statedStep.FindStringSubmatch(warning); step != nil {
 			rest = regexp.MustCompile(`time\(\w+\)`).ReplaceAllString(rest, "time("+step[1]+")")
+			c.refuses(statement, api.NearestHeader)
 		}
 		where := strings.Join(append(statedRange.FindAllString(warning, -1), panel[1]), " AND ")
 		want := c.ask(fmt.Sprintf("SELECT %s FROM kept WHERE %s %s", panel[0], where, rest))
 		want.Series[0].Name = "wind"
-		if wrong := difference(got, want) + c.differenceAs(api.Parquet, statement, want); wrong != "" {
+		wrong := difference(got, want)
+		if rest == panel[2] { // Early rows are left out whatever the request allows.
+			wrong += difference(c.ask(statement), want) + c.differenceAs(api.Parquet, statement, want)
+		}
+		if wrong != "" {
 			t.Errorf("%s\n%s\n%s", statement, warning, wrong)
 		}
-		if told := c.askAs(api.CSV, statement).header.Get("X-Grafana-Meta-Add-Warning"); !strings.HasPrefix(told, "the answer is for ") {
+		table := c.send(http.MethodGet, "/query?q="+url.QueryEscape(statement), "", "Accept", api.CSV, api.NearestHeader, "true")
+		if told := table.header.Get("X-Grafana-Meta-Add-Warning"); !strings.HasPrefix(told, "the answer is for ") {
 			t.Errorf("Grafana is told %q, want %q", told, warning)
 		}
 	}
-	// These would seem larger or smaller, lose too much of their range, or have no row to show what they lack.
+	// These would seem larger or smaller, be of another range, or have no row to show what they lack.
 	for _, statement := range []string{
 		"SELECT sum(kw) FROM wind WHERE " + since,
 		"SELECT first(kw) FROM wind WHERE " + since,
+		"SELECT mean(kw) FROM wind WHERE " + since + fmt.Sprintf(" AND time < %ds", now.Unix()),
+		"SELECT mean(kw), max(kw) FROM wind WHERE " + since + " AND time < now()",
+		"SELECT last(kw) - first(kw) FROM wind WHERE " + week + " GROUP BY time(15m)",
+		"SELECT mean(kw), abs(max(kw) - mean(kw)) FROM wind WHERE " + week + " GROUP BY time(15m)",
 		"SELECT median(kw) FROM wind WHERE " + since,
 		"SELECT count(kw) FROM wind WHERE " + week + " GROUP BY time(15m)",
 		"SELECT derivative(max(kw)) FROM wind WHERE " + week + " GROUP BY time(15m)",
@@ -74,5 +84,8 @@ func TestAPanelOfExpiredPointsIsAnsweredForTheRangeAndTheStepThatItStates(t *tes
 		"SELECT * FROM wind WHERE kw > 1000",
 	} {
 		c.refuses(statement, "wind_10m")
+		if got := c.askNearest(statement); !strings.Contains(got.Error, "wind_10m") {
+			t.Errorf("%s\nas the nearest got %.200s", statement, spell(got))
+		}
 	}
 }

@@ -16,11 +16,13 @@ import (
 
 // createDatabase stores nothing, since a database begins with its first write. It does not pass over a retention
 // in silence, or the caller would believe that old points expire.
-func (h *handler) createDatabase(ctx context.Context, statement *influxql.CreateDatabaseStatement) error {
+func (s *session) createDatabase(ctx context.Context, statement *influxql.CreateDatabaseStatement) error {
 	if keep := statement.RetentionPolicyDuration; keep != nil && *keep != 0 {
 		return refuseStatement(&influxql.CreateRetentionPolicyStatement{})
 	}
-	h.created.add(ctx, statement.Name)
+	if s.mayWrite() {
+		s.created.add(ctx, statement.Name)
+	}
 	return nil
 }
 

@@ -35,6 +35,8 @@ type request struct {
 	database, retentionPolicy string
 	freshness                 model.Freshness
 	format                    format
+	// nearest is set if it takes the nearest step or time that expired points can give, in place of a refusal.
+	nearest bool
 }
 
 // reads reports whether the request needs the read right and a snapshot.
@@ -50,6 +52,7 @@ func parseRequest(w http.ResponseWriter, r *http.Request, a allowance) (req requ
 		return req, err
 	}
 	req.database, req.retentionPolicy = r.FormValue("db"), r.FormValue("rp")
+	req.nearest = strings.EqualFold(r.Header.Get(api.NearestHeader), "true")
 	if req.format, err = parseFormat(r); err != nil {
 		return req, err
 	}

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/klauspost/compress/gzhttp"
+
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/model"
@@ -64,7 +66,7 @@ type response struct {
 
 func newResponse(f format, w http.ResponseWriter, held model.Reservation) *response {
 	r := &response{format: f}
-	r.body = body{to: w, held: held, copies: 1, label: r.label}
+	r.body = body{to: w, held: held, copies: 1, label: r.label, measuring: f.needsLength}
 	r.restart()
 	return r
 }
@@ -78,7 +80,7 @@ func (r *response) close() {
 
 // restart takes back all results, none of which has been sent.
 func (r *response) restart() {
-	r.body.truncate(0)
+	r.body.rewind()
 	r.warnings, r.warned = nil, nil
 	switch r.media {
 	case api.CSV:
@@ -90,6 +92,16 @@ func (r *response) restart() {
 	default:
 		r.encoder = newJSON(&r.body, r.format)
 	}
+}
+
+// announceLength reports whether the answer has only been measured. It must then be made again, and is sent with that length.
+func (r *response) announceLength() bool {
+	if !r.body.measuring || r.body.sent == 0 {
+		return false
+	}
+	r.body.measuring, r.body.announced = false, r.body.size()
+	r.restart()
+	return true
 }
 
 // warn adds a message to the result of the statement in hand. It must come before the rows, or a stream's headers would lack it.
@@ -119,6 +131,15 @@ func (r *response) label() error {
 			return err
 		}
 		tellWarnings(header, slices.Concat(r.warned, r.warnings))
+	}
+	if r.endMark != "" {
+		header.Set(api.EndMarkHeader, r.endMark)
+	}
+	if r.body.announced > 0 {
+		header.Set("Content-Length", strconv.Itoa(r.body.announced))
+	}
+	if r.needsLength { // Compression would drop the length.
+		header.Set(gzhttp.HeaderNoCompression, "true")
 	}
 	header.Set("Content-Type", r.media)
 	if r.media == api.CSV {
@@ -154,6 +175,10 @@ func printable(text string, most int) string {
 func (r *response) end(failure error) {
 	if failure == nil {
 		failure = r.finish()
+		r.body.write(r.endMark)
+	}
+	if failure == nil && r.body.announced > 0 && r.body.size() != r.body.announced {
+		failure = errOtherLength
 	}
 	if failure == nil && !r.body.begun {
 		r.body.to.Header().Set("Content-Length", strconv.Itoa(r.body.size()))
@@ -171,12 +196,14 @@ func (r *response) end(failure error) {
 	}
 }
 
-// breakOff ends a stream so that no client can take it for whole: it gets no last chunk, a Parquet file has no footer, and
+// breakOff ends a stream so that no client can take it for whole: it gets no last chunk or too few bytes, a Parquet file has no footer, and
 // no text ends as it should. The reason stands in the last bytes.
 func (r *response) breakOff(failure error) {
 	r.body.truncate(0)
 	r.body.write(api.BrokenOff + strings.ReplaceAll(printable(failure.Error(), api.MostReasonBytes), `"`, "'"))
-	_ = r.body.send(pieceTimeout) // The client may be what has failed.
+	if !r.body.reachesEnd() {
+		_ = r.body.send(pieceTimeout) // The client may be what has failed.
+	}
 	_ = http.NewResponseController(r.body.to).Flush()
 	panic(http.ErrAbortHandler)
 }

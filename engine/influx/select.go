@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -33,8 +32,6 @@ type selection struct {
 	moved error
 	// described is set once the answer has begun.
 	described bool
-	// seed lets sample pick the same points in each pass.
-	seed uint64
 	// blocks is set if the rows of the outermost level may go straight to the encoder.
 	blocks blockSink
 }
@@ -52,7 +49,7 @@ func (s *session) selectRows(ctx context.Context, statement *influxql.SelectStat
 	sel := &selection{
 		session: s, ascending: statement.TimeAscending(),
 		meter:  meter{ctx: ctx, turn: cores.Turn{Cores: s.cores}, memory: s.snapshot},
-		demand: demand{steps: map[*plan]steps{}}, seed: rand.Uint64(),
+		demand: demand{steps: map[*plan]steps{}},
 	}
 	defer sel.meter.rest()
 	release := s.snapshot.Mark()

@@ -159,7 +159,7 @@ func TestARangeNeverCountsAllOfAWindowThatItCuts(t *testing.T) {
 	c.warns("SELECT count(kw) FROM wind WHERE time >= 6h AND time < 2d GROUP BY time(1d)", "wind [86400000 24]", "left out")
 	c.warns("SELECT count(kw) FROM wind WHERE time >= 0 AND time < 30h GROUP BY time(1d)", "wind [0 24]", "left out")
 	c.warns("SELECT sum(n) FROM (SELECT count(kw) AS n FROM wind GROUP BY turbine) WHERE time >= 6h AND time < 2d GROUP BY time(1d)", "wind [86400000 24]", "left out")
-	c.warns("SELECT max(kw) FROM wind", "wind [0 1]", "the time of a min or max")
+	c.answers("SELECT max(kw) FROM wind", "wind [1800000 1]")
 }
 
 func TestACopyOfARollupAnswersAsTheRollupDoes(t *testing.T) {
@@ -211,7 +211,10 @@ func TestATotalIsAnsweredWhereACutWindowCannotChangeIt(t *testing.T) {
 	c.answers("SELECT first(kw) FROM wind WHERE time < 30h", "wind [0 50]")
 	c.answers("SELECT count(n) FROM (SELECT count(kw) AS n FROM wind WHERE time >= 6h GROUP BY turbine)", "wind [0 1]")
 	c.answers("SELECT sum(n) FROM (SELECT min(kw) AS n FROM wind WHERE time >= 6h GROUP BY turbine)", "wind [0 1]")
-	c.warns("SELECT min(kw) FROM wind WHERE time >= 6h", "wind [86400000 1]", "may have been reached before")
+	c.refuses("SELECT min(kw) FROM wind WHERE time >= 6h", "cuts the window")
+	if got := c.askNearest("SELECT min(kw) FROM wind WHERE time >= 6h"); spell(got) != "wind [88200000 1]" || !strings.Contains(fmt.Sprint(got.Messages), "may have been reached before") {
+		t.Errorf("the nearest min is %s, with %v", spell(got), got.Messages)
+	}
 	c.refuses("SELECT mean(kw) FROM wind WHERE time >= 6h", "cuts the window")
 	c.refuses("SELECT count(n) FROM (SELECT count(kw) AS n FROM wind WHERE time >= 6h) WHERE n > 30", "cuts the window")
 }

@@ -110,8 +110,7 @@ func (s *selection) mayChange(in *input, sure, unsure query.Fields) bool {
 	case !earlier || !in.timed || in.read.use == usesValues: // Of equal values the earliest is picked.
 		return false
 	case in.read.use == showsTimes:
-		s.out.warn("a min or max may have been reached before the time that is shown, in the expired window that the range cuts")
-		return false
+		return s.allowInexactTime("a min or max may have been reached before the time that is shown, in the expired window that the range cuts") != nil
 	}
 	return true
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
 )
 
@@ -33,7 +34,6 @@ func TestEachTotalOfACutRangeIsWhatTheRawPointsGave(t *testing.T) {
 		}
 	}
 	c.write(lines...)
-	c.write(strings.ReplaceAll(strings.Join(lines, "\n"), "m,k", "kept,k"))
 	values := func(result client.InfluxResult) string { // A rollup does not record the time of a min or a max.
 		for _, series := range result.Series {
 			for _, row := range series.Values {
@@ -43,21 +43,21 @@ func TestEachTotalOfACutRangeIsWhatTheRawPointsGave(t *testing.T) {
 		}
 		return spell(result)
 	}
-	before := map[string]string{}
+	before, timed := map[string]string{}, map[string]string{}
 	for range 1500 {
 		statement := d.stat()
-		before[statement] = values(c.ask(statement))
+		got := c.ask(statement)
+		timed[statement] = spell(got)
+		before[statement] = values(got)
 	}
 	c.rollUp("m", "m_1h", time.Hour)
 	c.expire("m", hour(72), hour(48))
 	refused := 0
 	for statement, want := range before {
-		got := c.ask(statement)
-		if bounds := statedRange.FindAllString(fmt.Sprint(got.Messages), -1); bounds != nil { // It counts as refused, and must be right for the range that it states.
-			refused++
-			stated := strings.Replace(statement, "FROM m WHERE ", "FROM kept WHERE "+strings.Join(bounds, " AND ")+" AND ", 1)
-			want = strings.ReplaceAll(values(c.ask(stated)), "kept", "m")
+		if got := c.ask(statement); !strings.Contains(got.Error, "expired") && spell(got) != timed[statement] {
+			t.Errorf("%s\n got %s\nwant %s", statement, spell(got), timed[statement])
 		}
+		got := c.askNearest(statement)
 		if strings.Contains(got.Error, "expired") {
 			refused++
 		} else if values(got) != want {
@@ -91,10 +91,16 @@ func TestTheSampleDashboardIsAnsweredFromAnyStart(t *testing.T) {
 	c.rollUp("turbines", "turbines_1h", time.Hour)
 	c.expire("turbines", start.Add(5*time.Hour), start.Add(4*time.Hour))
 	c.write(line(1, time.Now()))
-	variables := strings.NewReplacer("$__interval", "1h", "$turbine", "t", "$timeFilter", fmt.Sprintf("time >= %dms AND time <= now()", start.Add(20*time.Minute).UnixMilli()))
-	for _, panel := range dashboard.Panels {
-		if got := c.ask(variables.Replace(panel.Targets[0].Query)); len(got.Series) == 0 {
-			t.Errorf("%s\ngot %q", panel.Targets[0].Query, got.Error)
+	source, err := os.ReadFile("../../deploy/grafana/datasource.yaml")
+	if check(t, err); !strings.Contains(string(source), api.NearestHeader) {
+		t.Error("the data source does not ask for the nearest step")
+	}
+	for interval, ask := range map[string]func(string) client.InfluxResult{"1h": c.ask, "15m": c.askNearest} {
+		variables := strings.NewReplacer("$__interval", interval, "$turbine", "t", "$timeFilter", fmt.Sprintf("time >= %dms AND time <= now()", start.Add(20*time.Minute).UnixMilli()))
+		for _, panel := range dashboard.Panels {
+			if got := ask(variables.Replace(panel.Targets[0].Query)); len(got.Series) == 0 {
+				t.Errorf("%s\nin steps of %s got %q", panel.Targets[0].Query, interval, got.Error)
+			}
 		}
 	}
 }
