@@ -49,9 +49,11 @@ func (e *evaluation) argument(c *influxql.Call, inputs []*input, stepsBack int) 
 	}
 }
 
-// resultType returns the type of a call's values for the group in hand.
-func (e *evaluation) resultType(c *influxql.Call, inputs []*input) influxql.DataType {
-	t := inputs[e.group.members[0].read.position].fillType
+// resultType returns the type of a call's values for the group in hand. Some of its subqueries may lack the call's field.
+func (e *evaluation) resultType(c *influxql.Call, inputs []*input) (t influxql.DataType) {
+	for i := 0; i < len(e.group.members) && t == influxql.Unknown; i++ {
+		t = inputs[e.group.members[i].read.position].fillType
+	}
 	if inner, ok := c.Args[0].(*influxql.Call); ok {
 		t = e.resultType(inner, inputs)
 	}

@@ -79,3 +79,13 @@ func (l *level) checkCalendar(dimensions influxql.Dimensions) error {
 	}
 	return nil
 }
+
+// checkZoneOf refuses steps over those of a subquery that follow another calendar. Each of the subquery's rows has the time
+// of its step's start, so all of it would count in a step that has only a part.
+func (l *level) checkZoneOf(inner *level) error {
+	if l.step.Every == 0 || inner.step.KeepsEdgesIn(l.step.Location, inner.reach) {
+		return nil
+	}
+	return model.Refuse(model.Invalid, "a subquery has steps in the time zone %s, and the statement around it in %s: give tz() only once, at the very end",
+		inner.step.Location, l.step.Location)
+}

@@ -60,6 +60,18 @@ func (t callTypes) CallType(name string, args []influxql.DataType) (influxql.Dat
 	return t.FunctionTypeMapper.CallType(name, args)
 }
 
+// cutSeries parts the members of a group's first series from the rest. A long series of a subquery has several, which are neighbours.
+func cutSeries(members []*member) (series, rest []*member) {
+	first, count := members[0], 1
+	for _, m := range members[1:] {
+		if m.read != first.read || m.series != first.series || m.tags.ID() != first.tags.ID() {
+			break
+		}
+		count++
+	}
+	return members[:count], members[count:]
+}
+
 // durations adds up those of each series of the group in hand.
 func (e *evaluation) durations(c *influxql.Call, inputs []*input, span model.Span) stream {
 	return func(yield func(sample) bool) {
@@ -70,10 +82,12 @@ func (e *evaluation) durations(c *influxql.Call, inputs []*input, span model.Spa
 			sums[s.Time] += s.Number()
 			return known || e.hold(valueBytes)
 		}
-		for i := 0; i < len(e.group.members) && e.meter.err == nil; i++ {
+		for rest := e.group.members; len(rest) > 0 && e.meter.err == nil; {
+			var series []*member
+			series, rest = cutSeries(rest)
 			e.demand.total.filled = filled // They all fill the same rows.
 			a := area{evaluation: e, span: span, unit: float64(unitOf(c, time.Second)), state: stateOf(c).Identity(), yield: add}
-			a.addAll(e.group.members[i:i+1], inputs)
+			a.addAll(series, inputs)
 		}
 		rows := slices.Sorted(maps.Keys(sums))
 		if !e.ascending {

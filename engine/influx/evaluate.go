@@ -207,12 +207,12 @@ func (e *evaluation) giveRowsOfOneCall() {
 
 // giveJoinedRows gives a row for each time at which any call has a value.
 func (e *evaluation) giveJoinedRows() {
-	columns := make([][]sample, len(e.plan.calls))
+	columns, types := make([][]sample, len(e.plan.calls)), make([]influxql.DataType, len(e.plan.calls))
 	steps := e.sure
 	for i, c := range e.plan.calls {
 		e.column = certainty{sure: steps, hidden: e.plan.nested}
 		columns[i] = e.collect(e.apply(c.Call, e.plan.inputs[i], 0), e.plan.rows.end())
-		e.sure = overlap(e.sure, e.column.sure)
+		e.sure, types[i] = overlap(e.sure, e.column.sure), e.resultType(c.Call, e.plan.inputs[i])
 	}
 	for e.meter.err == nil {
 		at, found := e.nextTime(columns)
@@ -224,8 +224,10 @@ func (e *evaluation) giveJoinedRows() {
 				e.row.set(i, left[0].Point)
 				columns[i] = left[1:]
 				e.setRefs(left[0].aux)
-			} else if t := e.resultType(e.plan.calls[i].Call, e.plan.inputs[i]); t != influxql.Unknown {
-				e.setMissing(i, t)
+			} else if types[i] != influxql.Unknown {
+				e.setMissing(i, types[i])
+			} else {
+				e.row.values[i] = nil
 			}
 		}
 		if !e.give(at) {

@@ -1,6 +1,7 @@
 package influx
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -19,8 +20,9 @@ type level struct {
 	// depth is zero for the outermost statement.
 	depth int
 	// span is its own time range, and reach covers all that it or a subquery may read.
-	span, reach    model.Span
-	movesWithClock bool
+	span, reach model.Span
+	// zone is that of its tz(), or else that of the statement around it. It may be nil.
+	zone *time.Location
 	// condition is without the time range, and tested has the names in it.
 	condition influxql.Expr
 	tested    []string
@@ -57,10 +59,10 @@ func (s *selection) levelOf(ctx context.Context, statement *influxql.SelectState
 	l := &level{
 		reach: model.AllTime(), fill: statement.Fill, fillValue: statement.FillValue, names: names.Schema{}, groupable: map[string]bool{},
 		rows: page{statement.Limit, statement.Offset}, series: page{statement.SLimit, statement.SOffset},
-		hasWildcard: statement.HasWildcard(),
+		hasWildcard: statement.HasWildcard(), zone: statement.Location,
 	}
 	if outer != nil {
-		l.depth, l.reach, l.step = outer.depth+1, outer.reach, outer.step
+		l.depth, l.reach, l.step, l.zone = outer.depth+1, outer.reach, outer.step, cmp.Or(l.zone, outer.zone)
 		if l.fill == influxql.NullFill { // A subquery passes on no empty step, not even a count of zero.
 			l.fill = influxql.NoFill
 		}
@@ -91,16 +93,12 @@ func (s *selection) levelOf(ctx context.Context, statement *influxql.SelectState
 
 // takeTimes sets the time range and the step, and keeps the rest of the condition.
 func (l *level) takeTimes(statement *influxql.SelectStatement, now time.Time) (err error) {
-	clock := &influxql.NowValuer{Now: now, Location: statement.Location}
+	clock := &influxql.NowValuer{Now: now, Location: l.zone}
 	l.condition, l.span, err = splitCondition(statement.Condition, clock)
 	if err != nil {
 		return err
 	}
 	l.tested = namesIn(l.condition)
-	influxql.WalkFunc(statement.Condition, func(n influxql.Node) {
-		c, isCall := n.(*influxql.Call)
-		l.movesWithClock = l.movesWithClock || isCall && c.Name == "now"
-	})
 	for _, d := range statement.Dimensions {
 		d.Expr = influxql.Reduce(d.Expr, clock)
 	}
@@ -115,7 +113,7 @@ func (l *level) takeTimes(statement *influxql.SelectStatement, now time.Time) (e
 		l.span.Max = now.UnixNano()
 	}
 	offset, err := statement.GroupByOffset()
-	l.step = query.Step{Every: every, Offset: offset, Location: statement.Location}
+	l.step = query.Step{Every: every, Offset: offset, Location: l.zone}
 	return err
 }
 
@@ -208,6 +206,9 @@ func (s *selection) addSubquery(ctx context.Context, l *level, statement *influx
 	}
 	inner, err := s.levelOf(ctx, statement, l)
 	if err != nil {
+		return err
+	}
+	if err := l.checkZoneOf(inner); err != nil {
 		return err
 	}
 	l.nested = true

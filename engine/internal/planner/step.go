@@ -111,6 +111,24 @@ func (s Step) fitting(window time.Duration, span model.Span) (parts spanSet) {
 	}
 }
 
+// KeepsEdgesIn reports whether the steps of a span would be the same in another zone, as hours are in most.
+func (s Step) KeepsEdgesIn(zone *time.Location, span model.Span) bool {
+	other, every := Step{Location: zone}, int64(s.Every)
+	if s.Every == 0 || s.Location.String() == zone.String() {
+		return true
+	}
+	for at := span.Min; ; at++ {
+		ahead, until := s.zone(at)
+		otherAhead, otherUntil := other.zone(at)
+		if (ahead-otherAhead)%every != 0 {
+			return false
+		}
+		if at = min(until, otherUntil); at >= span.Max {
+			return true
+		}
+	}
+}
+
 // plus adds without overflow.
 func plus(a, b int64) int64 {
 	if b > 0 {
