@@ -163,6 +163,9 @@ type Selection struct {
 	// Sharing is for a listing that is only read, by a caller that indexes deletes. A file with many may then get some more,
 	// which match none of its rows. In return its list is a tail of its Shared one, and costs no time.
 	Sharing bool
+	// Unveiled also shows the rows that are past their retention and kept only for an undo, as a rollup's job sees them.
+	// Only a State takes it. Those rows are not for clients.
+	Unveiled bool
 	// Screen, if set, is asked about each file before that is copied out of the catalog, which is most of a listing's cost.
 	Screen Screen
 }

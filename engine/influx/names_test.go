@@ -102,3 +102,40 @@ func TestTheClusterLearnsTheNamesOfRowsThatCameWithoutThem(t *testing.T) {
 		t.Errorf("the reader made %d requests", gets)
 	}
 }
+
+// The name of a deleted point shows when the surveyor has been through the table twice.
+func TestARollupThatIsSetAfterARetentionKeepsTheNamesOfHiddenPoints(t *testing.T) {
+	t.Parallel()
+	c := startClusterThatUndoes(t)
+	now := time.Now().UnixMilli()
+	c.write("m,campaign=spring strain=2 0", fmt.Sprint("m v=1 ", now), fmt.Sprint("m,stray=yes v=1 ", now))
+	c.veil("m")
+	c.delete("m", map[string]string{"stray": "yes"}, model.AllTime())
+	eventually(t, func(context.Context) error {
+		if got := spell(c.ask("SHOW TAG KEYS")); strings.Contains(got, "stray") {
+			return fmt.Errorf("the tags are %s", got)
+		}
+		return nil
+	})
+	c.rollUp("m", "m_1h", time.Hour)
+	c.awaitWhole("m_1h", hour(100))
+	c.answers("SELECT count(strain) FROM m GROUP BY *", "m map[campaign:spring] [0 1]")
+}
+
+func TestAWindowThatIsYetToBeMadeAgainKeepsItsNames(t *testing.T) {
+	t.Parallel()
+	c := startClusterThatUndoes(t)
+	c.write("m strain=2 0", "m v=1 60000", "m,stray=yes v=1 7200000")
+	c.rollUp("m", "m_1h", time.Hour)
+	c.awaitWhole("m_1h", hour(100))
+	c.pause("m", "rollup")
+	c.delete("m", nil, model.Span{Max: int64(time.Second)})
+	c.delete("m", map[string]string{"stray": "yes"}, model.AllTime())
+	eventually(t, func(context.Context) error {
+		if got := spell(c.ask("SHOW TAG KEYS")); strings.Contains(got, "stray") {
+			return fmt.Errorf("the tags are %s", got)
+		}
+		return nil
+	})
+	c.answers("SELECT count(strain) FROM m_1h", "m_1h [0 1]")
+}

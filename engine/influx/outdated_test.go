@@ -1,6 +1,8 @@
 package influx_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -66,4 +68,33 @@ func TestAWindowOverHiddenRowsLacksNoPointThatAnUndoBroughtBack(t *testing.T) {
 			c.answers(twoDays, "wind [0 49]")
 		})
 	}
+}
+
+func TestAScopeIsRefusedOnlyForTheOutdatedWindowsOfItsOwnSeries(t *testing.T) {
+	t.Parallel()
+	c := startClusterThatUndoes(t)
+	for _, turbine := range []string{"t1", "t2"} {
+		for n := range 48 {
+			c.write(fmt.Sprintf("wind,turbine=%s kw=%d %d", turbine, n%3, hour(n).UnixMilli()))
+		}
+	}
+	fields := []string{"kw"}
+	check(t, c.setDetails("wind", "wind_1d", day, &api.Details{Integral: fields, States: fields, Percentiles: fields}, nil))
+	c.awaitWhole("wind_1d", hour(48))
+	c.veilAndPause()
+	own, other := c.within(model.Scope{Tags: map[string]string{"turbine": "t1"}}), c.within(model.Scope{Tags: map[string]string{"turbine": "t2"}})
+	before := map[string]string{}
+	for _, columns := range []string{"count(kw)", "stddev(kw)", "first(kw), last(kw)", "integral(kw)", "duration_in(kw, 1)", "percentile(kw, 50)"} {
+		statement := "SELECT " + columns + " FROM wind WHERE time < 2d"
+		if before[statement] = spell(other.ask(statement)); !strings.HasPrefix(before[statement], "wind [") {
+			t.Fatalf("%s\ngot %s", statement, before[statement])
+		}
+	}
+	c.delete("wind", map[string]string{"turbine": "t1"}, model.Span{Max: int64(time.Hour)})
+	for statement, want := range before {
+		other.answers(statement, want)
+		own.refuses(statement, "has yet to make")
+	}
+	c.delete("wind", map[string]string{"turbine": "t2"}, model.Span{Min: hour(30).UnixNano(), Max: hour(31).UnixNano()})
+	other.refuses(twoDays, "the points from 1970-01-02T00:00:00Z")
 }

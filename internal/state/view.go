@@ -176,7 +176,7 @@ func (v *View) rows(q catalog.Query) iter.Seq2[*catalog.Row, *model.File] {
 					return true
 				}
 			}
-			if row.CopyTo(&file); !table.MayHide(&file) && (!v.veils || !table.Veils(file.Span)) {
+			if row.CopyTo(&file); !table.MayHide(&file) && (!v.veils || q.Unveiled || !table.Veils(file.Span)) {
 				return yield(row, nil)
 			}
 			file = row.File(q.Table)
@@ -194,7 +194,7 @@ func (v *View) annotator(selection model.Selection) func(*model.File) {
 	var runs deleteRuns
 	var shared model.DeleteLists
 	return func(file *model.File) {
-		if v.veils {
+		if v.veils && !selection.Unveiled {
 			defer t.Veil(file)
 		}
 		switch {

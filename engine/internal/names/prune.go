@@ -72,6 +72,7 @@ func (s *Surveyor) prune(ctx context.Context, table string) error {
 		return err
 	}
 	defer snapshot.Close()
+	snapshot.Unveil()
 	if !mayHaveLostNames(snapshot.State(), table) {
 		return nil
 	}

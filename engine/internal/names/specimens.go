@@ -113,7 +113,7 @@ func (s *search) run(ctx context.Context, table string, from int64) error {
 }
 
 // uncovered returns the tables that may have a wanted column outside the cover. Those are the rollups that do not follow
-// the raw table, and the raw table itself if only a kind is missing, since a summary does not tell every kind.
+// the raw table, the windows that have yet to, and the raw table itself if only a kind is missing, since a summary does not tell every kind.
 func (s *search) uncovered(table string) (legs []query.Leg) {
 	lineage := s.snapshot.State().Lineage(table)
 	for _, rollup := range lineage.Rollups {
@@ -124,7 +124,10 @@ func (s *search) uncovered(table string) (legs []query.Leg) {
 		needed = needed || lineage.Source == "" && s.seen[name]&openKinds != 0
 	}
 	if needed {
-		legs = append(legs, query.Leg{Table: table, Span: model.AllTime()})
+		return append(legs, query.Leg{Table: table, Span: model.AllTime()})
+	}
+	if lineage.Source != "" {
+		legs = append(legs, s.snapshot.NotWhole(table)...)
 	}
 	return legs
 }

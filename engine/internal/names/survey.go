@@ -30,7 +30,9 @@ type Cluster interface {
 
 // Surveyor tells the cluster the names of rows that came without them, as all did below level 5, and those that no row
 // has any more. It keeps each table's digest too. Where it is behind, each node reads the files itself, so no answer lacks a name.
-// It is for one goroutine.
+//
+// It counts the names of veiled rows too, since a rollup may sum those at any time. Rows that a delete hides come back only by an
+// undo, which asks for a new survey. It is for one goroutine.
 type Surveyor struct {
 	cluster Cluster
 	planner *query.Service
@@ -66,7 +68,7 @@ func (s *Surveyor) Survey(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = errors.Join(s.describeAll(ctx, state, tables), s.pruneSome(ctx, state, tables), s.extendOneDigest(ctx, state, tables))
+	err = errors.Join(s.describeAll(ctx, state, tables), s.pruneSome(ctx, query.Unveiled(state), tables), s.extendOneDigest(ctx, state, tables))
 	if len(s.waited) == 0 { // Only a table's second description needs what was read before.
 		s.index.clear()
 		s.index.settle()
@@ -155,6 +157,7 @@ func (s *Surveyor) describe(ctx context.Context, table string) error {
 		return err
 	}
 	defer snapshot.Close()
+	snapshot.Unveil()
 	return s.report(ctx, snapshot, table, nil)
 }
 

@@ -1,8 +1,6 @@
 package planner
 
 import (
-	"slices"
-
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -27,7 +25,7 @@ func Avoid(lacks []Lack, legs []Leg, tiers []Tier) error {
 		}
 		for _, leg := range legs {
 			if leg.Table == widest.Table && leg.Span.Overlaps(lack.Span) {
-				t := &tiers[slices.IndexFunc(tiers, func(t Tier) bool { return t.Table == leg.Table })]
+				t := &tiers[Place(tiers, leg.Table)]
 				first, last := max(leg.Span.Min, lack.Span.Min), min(leg.Span.Max, lack.Span.Max)
 				t.Lacking = append(t.Lacking, model.Span{Min: points.WindowStart(first, t.Grain), Max: points.WindowEnd(last, t.Grain)})
 				t.Cause, avoided = lack.Cause, true

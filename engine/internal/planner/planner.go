@@ -34,6 +34,9 @@ func (t Tier) legs(parts spanSet) (legs []Leg) {
 	return legs
 }
 
+// NotWhole returns the rest of time.
+func (t Tier) NotWhole() []Leg { return t.legs(spansOf(t.Whole).complement()) }
+
 // Plan returns legs that count each point of the query once and no other, in order of time. Otherwise it refuses the query.
 func Plan(q Query, tiers []Tier) ([]Leg, error) {
 	if q.Span.Min > q.Span.Max {
@@ -108,13 +111,37 @@ func (t *Tier) Dismiss(windows ...model.Span) {
 	t.Sole, t.Whole = spansOf(t.Sole).minus(windows), spansOf(t.Whole).minus(windows)
 }
 
+// Completable returns those of a query's rivals that need only the series which a widened delete has taken from them. The
+// caller reads those from the finer tables, and passes the windows to Complete.
+func Completable(q Query, tiers []Tier) (windows []Leg) {
+	for _, rival := range Rivals(q, tiers) {
+		t := tiers[Place(tiers, rival.Table)]
+		windows = append(windows, t.legs(spanSet{rival.Span}.intersect(t.LacksSeries).minus(t.Surplus).narrowed(t.Grain))...)
+	}
+	return windows
+}
+
+// Complete has some windows answer in place of the finer tables.
+func Complete(tiers []Tier, windows Leg) {
+	place := Place(tiers, windows.Table)
+	for i := range place {
+		tiers[i].Dismiss(windows.Span)
+	}
+	tiers[place].Whole = spansOf(tiers[place].Whole).union(spanSet{windows.Span})
+}
+
+// Place returns the position of a table's tier.
+func Place(tiers []Tier, table string) int {
+	return slices.IndexFunc(tiers, func(t Tier) bool { return t.Table == table })
+}
+
 // Confine notes that some obstacles have the query's points only within some times, if that takes them out of its way.
 // The finer tables then answer for the rest of those windows, as where one overlaps an empty window of a rollup beside it.
 func Confine(q Query, tiers []Tier, windows Leg, times model.Span) (helps bool) {
 	if len(q.lacking(q.usable(tiers)).overlapping(times)) > 0 {
 		return false
 	}
-	t := &tiers[slices.IndexFunc(tiers, func(t Tier) bool { return t.Table == windows.Table })]
+	t := &tiers[Place(tiers, windows.Table)]
 	t.Sole = spansOf(t.Sole).minus(spanSet{windows.Span}.minus(spanSet{times}))
 	return true
 }

@@ -86,9 +86,9 @@ func (q Query) refuseEdges(tiers []Tier) error {
 		strings.Join(rollups, ", "))
 }
 
-// CheckCurrent refuses a query that touches an outdated window for which no other table is whole. That may count deleted points,
-// or lack undone ones, and its files cannot show which. Single points are never read from it.
-func CheckCurrent(q Query, tiers []Tier) error {
+// Outdated returns the outdated windows that a query touches, and for which no other table is whole. Those may count deleted points,
+// or lack undone ones, and their own files cannot show which. Single points are never read from them.
+func Outdated(q Query, tiers []Tier) (windows []Leg) {
 	if q.Points || q.Span.Min > q.Span.Max {
 		return nil
 	}
@@ -97,12 +97,21 @@ func CheckCurrent(q Query, tiers []Tier) error {
 		for _, other := range tiers {
 			waiting = waiting.minus(other.Whole)
 		}
-		if len(waiting) > 0 {
-			return model.Refuse(model.Precondition, "the points %v have expired, and the rollup %q has yet to make their windows, as after a delete or an undo: "+
-				"ask again, or leave that time out; `keelson policy` shows whether a rollup is paused or late", waiting.widened(t.Grain), t.Table)
+		windows = append(windows, t.legs(waiting.widened(t.Grain))...)
+	}
+	return windows
+}
+
+// RefuseOutdated is for a query that depends on some of its Outdated windows. It names those of the first rollup.
+func RefuseOutdated(windows []Leg) error {
+	var times spanSet
+	for _, leg := range windows {
+		if leg.Table == windows[0].Table {
+			times = append(times, leg.Span)
 		}
 	}
-	return nil
+	return model.Refuse(model.Precondition, "the points %v have expired, and the rollup %q has yet to make their windows, as after a delete or an undo: "+
+		"ask again, or leave that time out; `keelson policy` shows whether a rollup is paused or late", spansOf(times), windows[0].Table)
 }
 
 // RefuseSurplus is for an answer about a table that depends on windows which may count deleted points.

@@ -34,6 +34,8 @@ type Tier struct {
 	Surplus []model.Span
 	// SurplusOf is as in a model.Coverage.
 	SurplusOf []map[string]string
+	// LacksSeries holds windows from which a widened delete has taken whole series that a finer table may still have. They have all else.
+	LacksSeries []model.Span
 	// Outdated holds the parts of its outdated windows in which the named table is a raw one whose points have expired.
 	Outdated []model.Span
 	// Lacking holds windows that are known to lack something that the query needs, and Cause says what.
@@ -70,8 +72,28 @@ func Tiers(records []Record) []Tier {
 		inherited := missed[r.Source].intersect(links[r.Source].frozen.widened(r.Grain))
 		missed[r.Table] = inherited.union(mayHaveMissed(r, tiers, links)).widened(r.Grain)
 		t.Whole = spansOf(t.Whole).union(thinnedForGood(i, rollups, tiers).minus(l.unrelated(named, r))).minus(missed[r.Table])
+		t.LacksSeries = lackingSeries(i, rollups, tiers).minus(missed[r.Table])
 	}
 	return tiers
+}
+
+// lackingSeries returns the widened windows of one rollup that have, of each of their series, every point that another table has.
+// One that was made from widened windows may have only a part of a series, and so only its source is sure to have no more of that.
+func lackingSeries(place int, rollups []Record, tiers []Tier) spanSet {
+	r := rollups[place]
+	var inherited, doubted spanSet
+	if source := slices.IndexFunc(rollups, func(other Record) bool { return other.Table == r.Source }); source >= 0 {
+		inherited = spansOf(rollups[source].Widened).widened(r.Grain)
+	}
+	for i, other := range tiers {
+		switch {
+		case i > 1+place:
+			doubted = doubted.union(spansOf(other.Sole).minus(rollups[i-1].Widened))
+		case i <= place && other.Table != r.Source:
+			doubted = doubted.union(inherited.intersect(other.Sole))
+		}
+	}
+	return spansOf(r.Widened).intersect(tiers[1+place].Sole).minus(doubted.widened(r.Grain))
 }
 
 // thinnedForGood returns the widened windows of one rollup whose missing points no other table can have. A wider rollup has

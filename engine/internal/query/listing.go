@@ -23,7 +23,7 @@ const (
 // list returns the files of a table that bear on a selection. It waits for the memory of a long list, and holds that
 // until release is called. The screen may be nil.
 func (s *Snapshot) list(ctx context.Context, table string, selection *reading.Selection, screen model.Screen) (_ []*model.File, release func(), _ error) {
-	listing, err := s.state.Files(ctx, model.Selection{Table: table, Shard: selection.Shard, Span: selection.Span, Sharing: true, Screen: screen})
+	listing, err := s.state.Files(ctx, model.Selection{Table: table, Shard: selection.Shard, Span: selection.Span, Sharing: true, Unveiled: selection.Unveiled, Screen: screen})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -27,3 +27,13 @@ func (s literalState) Coverage(table string, span model.Span) model.Coverage {
 // literal widens the zero span by a nanosecond. That adds no row, since files and windows reach beyond any span, and
 // are cut to it as they are read.
 func literal(span model.Span) model.Span { return cmp.Or(span, model.Span{Max: 1}) }
+
+// Unveiled returns a state whose listings also show the rows that are past their retention and kept only for an undo.
+func Unveiled(state model.State) model.State { return unveiledState{state} }
+
+type unveiledState struct{ model.State }
+
+func (s unveiledState) Files(ctx context.Context, selection model.Selection) (iter.Seq[model.File], error) {
+	selection.Unveiled = true
+	return s.State.Files(ctx, selection)
+}

@@ -22,19 +22,19 @@ type Cut = planner.Cut
 // Unfit refuses a query that needs more detail than is left of its expired points.
 type Unfit = planner.Unfit
 
-// plan returns legs that count just the selected points, together with some rows from windows that the span cuts. Where the catalog
-// cannot show that, it asks the files before it refuses. For only last values, the legs may also count points from before the span.
+// plan returns legs that count just the selected points, together with some rows that no leg can give, as from windows that the span cuts.
+// Where the catalog cannot show that, it asks the files before it refuses. For only last values, the legs may also count points from before the span.
 func (s *Snapshot) plan(ctx context.Context, selector Selector, how Aggregation, q planner.Query, tiers []planner.Tier) (legs []Leg, clipped []*partial, err error) {
-	if err := planner.CheckCurrent(q, tiers); err != nil {
+	q.Discreet = len(s.scope.Tags) > 0
+	if err := s.checkCurrent(ctx, selector, how, q, tiers); err != nil {
 		return nil, nil, err
 	}
-	q.Discreet = len(s.scope.Tags) > 0
 	legs, err = planner.Plan(q, tiers)
 	if err == nil {
 		return legs, nil, nil
 	}
 	tiers = slices.Clone(tiers)
-	if err := s.consultFiles(ctx, selector, how, q, tiers); err != nil {
+	if clipped, err = s.consultFiles(ctx, selector, how, q, tiers); err != nil {
 		return nil, nil, err
 	}
 	asked := q.Span
@@ -68,17 +68,22 @@ func (s *Snapshot) plan(ctx context.Context, selector Selector, how Aggregation,
 }
 
 // consultFiles takes from the tiers what stands in a query's way, as far as their files show that it does not bear on the query.
-func (s *Snapshot) consultFiles(ctx context.Context, selector Selector, how Aggregation, q planner.Query, tiers []planner.Tier) error {
+// It returns the rows that the tiers then lack.
+func (s *Snapshot) consultFiles(ctx context.Context, selector Selector, how Aggregation, q planner.Query, tiers []planner.Tier) ([]*partial, error) {
 	if err := s.clearSurplus(ctx, selector, tiers); err != nil {
-		return err
+		return nil, err
 	}
 	if err := s.dismissRivals(ctx, selector, q, tiers); err != nil {
-		return err
+		return nil, err
+	}
+	rows, err := s.completeWidened(ctx, selector, how, q, tiers)
+	if err != nil {
+		return nil, err
 	}
 	if err := s.dismissEmpty(ctx, selector, q, tiers); err != nil || !how.onlyLast() {
-		return err
+		return rows, err
 	}
-	return s.dismissOlder(ctx, selector, how, q, tiers)
+	return rows, s.dismissOlder(ctx, selector, how, q, tiers)
 }
 
 // clearSurplus lets a query read the windows whose surplus is only of series that it does not select.
@@ -103,10 +108,15 @@ func (s *Snapshot) clearSurplus(ctx context.Context, selector Selector, tiers []
 
 // carrying returns a selector of only those series that have one of some sets of tags.
 func (s *Selector) carrying(sets []map[string]string) Selector {
+	return s.onlyOf(func(series points.Series) bool { return slices.ContainsFunc(sets, series.Carries) })
+}
+
+// onlyOf returns a selector of only those series that pass a test too.
+func (s *Selector) onlyOf(passes func(points.Series) bool) Selector {
 	narrow := *s
 	narrow.MatchKey = ""
 	narrow.Match = func(ctx context.Context, series points.Series) bool {
-		return slices.ContainsFunc(sets, series.Carries) && (s.Match == nil || s.Match(ctx, series))
+		return passes(series) && (s.Match == nil || s.Match(ctx, series))
 	}
 	return narrow
 }
@@ -167,13 +177,13 @@ func (s *Snapshot) dismissOlder(ctx context.Context, selector Selector, how Aggr
 }
 
 func dismiss(tiers []planner.Tier, windows Leg) {
-	tiers[slices.IndexFunc(tiers, func(t planner.Tier) bool { return t.Table == windows.Table })].Dismiss(windows.Span)
+	tiers[planner.Place(tiers, windows.Table)].Dismiss(windows.Span)
 }
 
 // dismissRivals sets aside those rival windows that add nothing to the finer tables.
 func (s *Snapshot) dismissRivals(ctx context.Context, selector Selector, q planner.Query, tiers []planner.Tier) error {
 	for _, rival := range planner.Rivals(q, tiers) {
-		i := slices.IndexFunc(tiers, func(t planner.Tier) bool { return t.Table == rival.Table })
+		i := planner.Place(tiers, rival.Table)
 		redundant, err := s.isRedundant(ctx, selector, rival, tiers[:i])
 		if err != nil {
 			return err
@@ -200,12 +210,18 @@ func (s *Snapshot) isRedundant(ctx context.Context, selector Selector, windows L
 	return refusal == nil && slices.EqualFunc(own, theirs, sameTotals), err
 }
 
-// sameTotals allows for the rounding of sums that were added in another order.
-func sameTotals(a, b FieldRows) bool {
+func sameTotals(a, b FieldRows) bool { return a.Name == b.Name && sameSums(a.Rows[0], b.Rows[0]) }
+
+func sameSums(x, y *Row) bool {
+	return x.Count == y.Count && x.Min == y.Min && x.Max == y.Max && isNear(x.Total(), y.Total(), float64(x.Count)*x.magnitude())
+}
+
+func (r *Row) magnitude() float64 { return max(math.Abs(r.Min), math.Abs(r.Max)) }
+
+// isNear allows for the rounding of sums that were added in another order, and whose terms have some size in all.
+func isNear(a, b, size float64) bool {
 	const rounding = 1e-12
-	x, y := a.Rows[0], b.Rows[0]
-	size := float64(x.Count) * max(math.Abs(x.Min), math.Abs(x.Max))
-	return a.Name == b.Name && x.Count == y.Count && x.Min == y.Min && x.Max == y.Max && math.Abs(x.Total()-y.Total()) <= size*rounding
+	return math.Abs(a-b) <= size*rounding
 }
 
 // timesIn bounds the times of a window's selected points. If it has none, the result ends before all times and begins after them.

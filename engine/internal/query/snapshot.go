@@ -51,13 +51,13 @@ type Selector struct {
 	MatchKey string
 	// Filter, if set, must accept a point's row too. Fields must then be in order.
 	Filter *Filter
-	// rehearses is as in a reading.Selection.
-	rehearses bool
+	// rehearses and unveiled are as in a reading.Selection.
+	rehearses, unveiled bool
 }
 
 func (s *Selector) within(span model.Span) reading.Selection {
 	return reading.Selection{
-		Span: span, Tags: s.Tags, TagTests: s.TagTests, Match: s.Match, Rehearses: s.rehearses,
+		Span: span, Tags: s.Tags, TagTests: s.TagTests, Match: s.Match, Rehearses: s.rehearses, Unveiled: s.unveiled,
 		Projection: parquetfile.Projection{Fields: s.fieldsToRead()},
 	}
 }
@@ -112,6 +112,9 @@ func (s *Snapshot) Mark() (release func()) {
 		s.kept = earlier
 	}
 }
+
+// Unveil has it read all rows that a rollup may yet count. It is for the node's own work, and must come before any other call.
+func (s *Snapshot) Unveil() { s.state = Unveiled(s.state) }
 
 // State returns the catalog that it reads.
 func (s *Snapshot) State() model.State { return s.state }

@@ -20,6 +20,13 @@ func (s *Snapshot) Cover(ctx context.Context, table string, span model.Span) (le
 	return legs, surplus, nil
 }
 
+// NotWhole returns the parts of a rollup that may count other points than the table below has.
+func (s *Snapshot) NotWhole(rollup string) []Leg {
+	t := s.tier(rollup)
+	t.Whole = s.state.Coverage(rollup, model.AllTime()).Whole
+	return t.NotWhole()
+}
+
 // HasField reports whether a table has a point of a field within a span, or in an expired window that the span cuts.
 func (s *Snapshot) HasField(ctx context.Context, table, field string, span model.Span) (bool, error) {
 	if span.Min > span.Max {

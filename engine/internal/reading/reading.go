@@ -61,6 +61,8 @@ type Selection struct {
 	Span model.Span
 	// Shard, if set, is the only one whose files are listed.
 	Shard *string
+	// Unveiled has them listed as in a model.Selection.
+	Unveiled bool
 	// Tags holds, for some tags, the values of which a series must have one. The empty value stands for a series without the tag.
 	Tags map[string][]string
 	// Match, if set, must accept the series too. It is called from several goroutines at once, and may give any answer once its context has ended.
