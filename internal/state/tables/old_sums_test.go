@@ -1,0 +1,35 @@
+package tables_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func TestTheRaiseToEightMakesAgainTheUpperWindowsWhoseSourceIsLeft(t *testing.T) {
+	p := plannerAt(t, level.Seven)
+	old, recent := spans.Window(p.Now.Add(-9*day).UnixNano(), int64(time.Hour)), spans.Window(p.Now.Add(-3*day).UnixNano(), int64(time.Hour))
+	p.must(p.rollUp("raw", "minutes", time.Minute))
+	p.must(p.rollUp("minutes", "hours", time.Hour))
+	p.add("raw", minute(old, 0))
+	p.add("raw", minute(recent, 0))
+	p.land("minutes")
+	p.land("hours")
+	p.expire("raw", 5*day)
+	p.expire("minutes", 5*day)
+
+	p.must(p.Apply(state.EncodeRaise(level.Eight)).Err())
+	p.must(p.jobs().Verify())
+	isDue := func(table string, span model.Span) bool { return p.jobs().Table(table).Rollup.InputIndex(span) != 0 }
+	p.equal("due: the minutes, the old hour and the recent one", []bool{isDue("minutes", model.AllTime()), isDue("hours", old), isDue("hours", recent)}, []bool{false, false, true})
+	p.land("hours")
+	for _, hour := range []model.Span{old, recent} {
+		p.equal("the files of an hour", len(p.files("hours", hour)), 1)
+		p.equal("it is whole", slices.Equal(p.jobs().Coverage("hours", hour, p.Now.UnixNano()).Whole, []model.Span{hour}), true)
+	}
+}
