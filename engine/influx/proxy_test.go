@@ -25,7 +25,7 @@ func (s server) askInHTTP10(media, statement string) (*http.Response, []byte) {
 	conn, err := new(net.Dialer).DialContext(s.t.Context(), "tcp", strings.TrimPrefix(s.url, "http://"))
 	check(s.t, err)
 	defer conn.Close()
-	_, err = fmt.Fprintf(conn, "GET /query?q=%s HTTP/1.0\r\nAccept: %s\r\nAccept-Encoding: gzip\r\n%s: true\r\n\r\n", url.QueryEscape(statement), media, api.LinearizableHeader)
+	_, err = fmt.Fprintf(conn, "GET /query?q=%s HTTP/1.0\r\nHost: localhost\r\nAccept: %s\r\nAccept-Encoding: gzip\r\n%s: true\r\n\r\n", url.QueryEscape(statement), media, api.LinearizableHeader)
 	check(s.t, err)
 	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
 	check(s.t, err)
