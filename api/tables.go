@@ -9,7 +9,7 @@ const (
 // WarningHeader says what an answer of /query leaves out, or gives otherwise than was asked.
 const WarningHeader = "Keelson-Warning"
 
-// NearestHeader, if true, lets /query widen a step that the remaining rollups cannot answer, and time a min or max by its window.
+// NearestHeader lets /query widen a step that the remaining rollups cannot answer, and time a min or max by its window. Its value is "true".
 const NearestHeader = "Keelson-Nearest"
 
 // EndMarkHeader has a text of up to MostMarkBytes that /query is to send behind a table's last byte. An answer that will have it

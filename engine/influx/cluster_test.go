@@ -385,9 +385,9 @@ func (c cluster) delete(table string, tags map[string]string, span model.Span) {
 	check(c.t, err)
 }
 
-func (c cluster) pause(table, kind string) {
+func (c cluster) pauseRollup(table string) {
 	c.t.Helper()
-	_, err := c.Maintenance.PausePolicy(c.t.Context(), connect.NewRequest(&api.PolicyRequest{Id: model.NewID().String(), Table: table, Kind: kind}))
+	_, err := c.Maintenance.PausePolicy(c.t.Context(), connect.NewRequest(&api.PolicyRequest{Id: model.NewID().String(), Table: table, Kind: "rollup"}))
 	check(c.t, err)
 }
 

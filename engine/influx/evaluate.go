@@ -220,13 +220,14 @@ func (e *evaluation) giveJoinedRows() {
 			return
 		}
 		for i, left := range columns {
-			if len(left) > 0 && left[0].Time == at {
+			switch {
+			case len(left) > 0 && left[0].Time == at:
 				e.row.set(i, left[0].Point)
 				columns[i] = left[1:]
 				e.setRefs(left[0].aux)
-			} else if types[i] != influxql.Unknown {
+			case types[i] != influxql.Unknown:
 				e.setMissing(i, types[i])
-			} else {
+			default:
 				e.row.values[i] = nil
 			}
 		}

@@ -150,7 +150,7 @@ func playHistory(d draws, c cluster, influxDB server) {
 	c.awaitWhole("turbines_1h", d.end())
 	erase(d.IntN(turbineCount), someHours())
 	c.awaitWhole("turbines_1h", d.end())
-	c.pause(d.oneOf("turbines", "turbines_fine"), "rollup")
+	c.pauseRollup(d.oneOf("turbines", "turbines_fine"))
 	write("turbines", late)
 	erase(d.IntN(turbineCount), someHours())
 	erase(2+d.IntN(3), model.Span{Min: 0, Max: d.end().Add(time.Hour).UnixNano() - 1})

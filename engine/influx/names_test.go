@@ -128,7 +128,7 @@ func TestAWindowThatIsYetToBeMadeAgainKeepsItsNames(t *testing.T) {
 	c.write("m strain=2 0", "m v=1 60000", "m,stray=yes v=1 7200000")
 	c.rollUp("m", "m_1h", time.Hour)
 	c.awaitWhole("m_1h", hour(100))
-	c.pause("m", "rollup")
+	c.pauseRollup("m")
 	c.delete("m", nil, model.Span{Max: int64(time.Second)})
 	c.delete("m", map[string]string{"stray": "yes"}, model.AllTime())
 	eventually(t, func(context.Context) error {

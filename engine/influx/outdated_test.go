@@ -30,7 +30,7 @@ func (c cluster) veilAndPause() {
 	_, err := c.Maintenance.SetRetention(c.t.Context(), connect.NewRequest(&api.SetRetentionRequest{Id: model.NewID().String(), Table: "wind", Keep: durationpb.New(day)}))
 	check(c.t, err)
 	c.awaitHidden("wind", hour(48))
-	c.pause("wind", "rollup")
+	c.pauseRollup("wind")
 }
 
 func (c cluster) resumeRollup() {

@@ -20,7 +20,7 @@ import (
 )
 
 // askInHTTP10 speaks as nginx does by default. Such an answer ends with its connection, unless it has a length.
-func (s server) askInHTTP10(media, statement string) (*http.Response, []byte) {
+func (s server) askInHTTP10(media, statement string) reply {
 	s.t.Helper()
 	conn, err := new(net.Dialer).DialContext(s.t.Context(), "tcp", strings.TrimPrefix(s.url, "http://"))
 	check(s.t, err)
@@ -32,7 +32,7 @@ func (s server) askInHTTP10(media, statement string) (*http.Response, []byte) {
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	check(s.t, err)
-	return response, body
+	return reply{response.StatusCode, response.Header, string(body)}
 }
 
 func TestATableOverHTTP10TellsItsLengthFirst(t *testing.T) {
@@ -42,10 +42,10 @@ func TestATableOverHTTP10TellsItsLengthFirst(t *testing.T) {
 	inParts := c.addReader(200_000)
 	for _, media := range []string{api.CSV, api.Parquet, "application/csv"} {
 		for _, statement := range []string{"SELECT s, v FROM bulk", "SELECT v FROM bulk"} {
-			response, body := inParts.askInHTTP10(media, statement)
+			got := inParts.askInHTTP10(media, statement)
 			want := inParts.send(http.MethodGet, "/query?q="+url.QueryEscape(statement), "", "Accept", media).body
-			if response.StatusCode != http.StatusOK || response.ContentLength != int64(len(body)) || string(body) != want {
-				t.Errorf("%s as %s got %s, with a length of %d and %d bytes, want %d", statement, media, response.Status, response.ContentLength, len(body), len(want))
+			if length := got.header.Get("Content-Length"); got.status != http.StatusOK || length != fmt.Sprint(len(want)) || got.body != want {
+				t.Errorf("%s as %s got %d, with a length of %q and %d bytes, want %d", statement, media, got.status, length, len(got.body), len(want))
 			}
 		}
 	}

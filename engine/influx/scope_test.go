@@ -109,7 +109,7 @@ func (w twins) play(d draws) {
 		c.awaitWhole("turbines_1h", d.end())
 		c.expire("turbines", edge.Add(time.Minute), edge)
 		check(c.t, c.clearPolicy("turbines", "retention", ""))
-		c.pause("turbines", "rollup")
+		c.pauseRollup("turbines")
 	})
 	w.write("grid", linesOf("turbines", late)...)
 }

@@ -87,7 +87,9 @@ func TestTiersThatAreMadeAheadEndWithTheSumOfTheRawTable(t *testing.T) {
 	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		// Short and long waits are as likely as each other.
-		upTo := func(most time.Duration) time.Duration { return time.Duration(random.Int64N(int64(most))) >> random.IntN(3) }
+		upTo := func(most time.Duration) time.Duration {
+			return time.Duration(random.Int64N(int64(most))) >> random.IntN(3)
+		}
 		run := chainRun{uploads: [3]time.Duration{upTo(time.Second), upTo(time.Second), upTo(4 * time.Second)}}
 		for range 1 + random.IntN(3) {
 			run.changes = append(run.changes, lateChange{upTo(time.Second), 15 - random.IntN(16)>>random.IntN(3), random.IntN(2) == 0})
