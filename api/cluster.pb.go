@@ -170,7 +170,9 @@ type Report struct {
 	PointsSaved   uint64 `protobuf:"varint,50,opt,name=points_saved,json=pointsSaved,proto3" json:"points_saved,omitempty"`
 	PointsRefused uint64 `protobuf:"varint,51,opt,name=points_refused,json=pointsRefused,proto3" json:"points_refused,omitempty"`
 	// Describes the senders whose writes the member has refused for a minute or more.
-	Refusal       string `protobuf:"bytes,52,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Refusal string `protobuf:"bytes,52,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// For a writer that has yet to catch up since it started, and so has no staleness: how long ago it started.
+	CatchingUpFor *durationpb.Duration `protobuf:"bytes,58,opt,name=catching_up_for,json=catchingUpFor,proto3" json:"catching_up_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +359,13 @@ func (x *Report) GetRefusal() string {
 		return x.Refusal
 	}
 	return ""
+}
+
+func (x *Report) GetCatchingUpFor() *durationpb.Duration {
+	if x != nil {
+		return x.CatchingUpFor
+	}
+	return nil
 }
 
 // Settings say how long the cluster keeps what it could destroy.
@@ -1829,7 +1838,7 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"safeToStop\x12\x1f\n" +
 	"\bpriority\x18\a \x01(\rH\x00R\bpriority\x88\x01\x01\x124\n" +
 	"\x16critical_zones_without\x18\b \x03(\tR\x14criticalZonesWithoutB\v\n" +
-	"\t_priority\"\xff\x05\n" +
+	"\t_priority\"\xc2\x06\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04live\x18\x01 \x01(\bR\x04live\x123\n" +
 	"\asilence\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\asilence\x12#\n" +
@@ -1854,7 +1863,8 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\x04zone\x18( \x01(\tR\x04zone\x12!\n" +
 	"\fpoints_saved\x182 \x01(\x04R\vpointsSaved\x12%\n" +
 	"\x0epoints_refused\x183 \x01(\x04R\rpointsRefused\x12\x18\n" +
-	"\arefusal\x184 \x01(\tR\arefusal\"\xe7\x01\n" +
+	"\arefusal\x184 \x01(\tR\arefusal\x12A\n" +
+	"\x0fcatching_up_for\x18: \x01(\v2\x19.google.protobuf.DurationR\rcatchingUpFor\"\xe7\x01\n" +
 	"\bSettings\x12<\n" +
 	"\fdelete_grace\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\vdeleteGrace\x128\n" +
 	"\n" +
@@ -2023,51 +2033,52 @@ var file_keelson_v1_cluster_proto_depIdxs = []int32{
 	6,  // 3: keelson.v1.Report.health:type_name -> keelson.v1.Health
 	5,  // 4: keelson.v1.Report.build:type_name -> keelson.v1.Build
 	2,  // 5: keelson.v1.Report.settings:type_name -> keelson.v1.Settings
-	22, // 6: keelson.v1.Settings.delete_grace:type_name -> google.protobuf.Duration
-	22, // 7: keelson.v1.Settings.id_horizon:type_name -> google.protobuf.Duration
-	22, // 8: keelson.v1.Settings.undo_window:type_name -> google.protobuf.Duration
-	22, // 9: keelson.v1.Archive.lag:type_name -> google.protobuf.Duration
-	23, // 10: keelson.v1.Standby.added:type_name -> google.protobuf.Timestamp
-	22, // 11: keelson.v1.Standby.lag:type_name -> google.protobuf.Duration
-	23, // 12: keelson.v1.Term.since:type_name -> google.protobuf.Timestamp
-	23, // 13: keelson.v1.Term.until:type_name -> google.protobuf.Timestamp
-	9,  // 14: keelson.v1.Term.gaps:type_name -> keelson.v1.Gap
-	23, // 15: keelson.v1.Gap.since:type_name -> google.protobuf.Timestamp
-	23, // 16: keelson.v1.Gap.until:type_name -> google.protobuf.Timestamp
-	0,  // 17: keelson.v1.GetStatusResponse.members:type_name -> keelson.v1.Member
-	8,  // 18: keelson.v1.GetStatusResponse.terms:type_name -> keelson.v1.Term
-	22, // 19: keelson.v1.GetStatusResponse.staleness:type_name -> google.protobuf.Duration
-	7,  // 20: keelson.v1.GetStatusResponse.problems:type_name -> keelson.v1.Problem
-	24, // 21: keelson.v1.GetStatusResponse.policies:type_name -> keelson.v1.Policy
-	25, // 22: keelson.v1.GetStatusResponse.work:type_name -> keelson.v1.ListJobsResponse
-	26, // 23: keelson.v1.GetStatusResponse.runs:type_name -> keelson.v1.Run
-	23, // 24: keelson.v1.GetStatusResponse.time:type_name -> google.protobuf.Timestamp
-	2,  // 25: keelson.v1.GetStatusResponse.settings:type_name -> keelson.v1.Settings
-	3,  // 26: keelson.v1.GetStatusResponse.archive:type_name -> keelson.v1.Archive
-	4,  // 27: keelson.v1.GetStatusResponse.standbys:type_name -> keelson.v1.Standby
-	23, // 28: keelson.v1.GetStatusResponse.cluster_time:type_name -> google.protobuf.Timestamp
-	12, // 29: keelson.v1.GetStatusResponse.lost:type_name -> keelson.v1.LostMember
-	23, // 30: keelson.v1.GetStatusResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
-	23, // 31: keelson.v1.LostMember.since:type_name -> google.protobuf.Timestamp
-	20, // 32: keelson.v1.FinishUpgradeResponse.doubted:type_name -> keelson.v1.DoubtedSpan
-	23, // 33: keelson.v1.DoubtedSpan.min_time:type_name -> google.protobuf.Timestamp
-	23, // 34: keelson.v1.DoubtedSpan.max_time:type_name -> google.protobuf.Timestamp
-	0,  // 35: keelson.v1.Upgrade.members:type_name -> keelson.v1.Member
-	10, // 36: keelson.v1.ClusterService.GetStatus:input_type -> keelson.v1.GetStatusRequest
-	13, // 37: keelson.v1.ClusterService.TransferLeadership:input_type -> keelson.v1.TransferLeadershipRequest
-	16, // 38: keelson.v1.ClusterService.RemoveMember:input_type -> keelson.v1.RemoveMemberRequest
-	15, // 39: keelson.v1.ClusterService.SetPriority:input_type -> keelson.v1.SetPriorityRequest
-	18, // 40: keelson.v1.ClusterService.FinishUpgrade:input_type -> keelson.v1.FinishUpgradeRequest
-	11, // 41: keelson.v1.ClusterService.GetStatus:output_type -> keelson.v1.GetStatusResponse
-	14, // 42: keelson.v1.ClusterService.TransferLeadership:output_type -> keelson.v1.TransferLeadershipResponse
-	17, // 43: keelson.v1.ClusterService.RemoveMember:output_type -> keelson.v1.RemoveMemberResponse
-	27, // 44: keelson.v1.ClusterService.SetPriority:output_type -> keelson.v1.OrderResponse
-	19, // 45: keelson.v1.ClusterService.FinishUpgrade:output_type -> keelson.v1.FinishUpgradeResponse
-	41, // [41:46] is the sub-list for method output_type
-	36, // [36:41] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	22, // 6: keelson.v1.Report.catching_up_for:type_name -> google.protobuf.Duration
+	22, // 7: keelson.v1.Settings.delete_grace:type_name -> google.protobuf.Duration
+	22, // 8: keelson.v1.Settings.id_horizon:type_name -> google.protobuf.Duration
+	22, // 9: keelson.v1.Settings.undo_window:type_name -> google.protobuf.Duration
+	22, // 10: keelson.v1.Archive.lag:type_name -> google.protobuf.Duration
+	23, // 11: keelson.v1.Standby.added:type_name -> google.protobuf.Timestamp
+	22, // 12: keelson.v1.Standby.lag:type_name -> google.protobuf.Duration
+	23, // 13: keelson.v1.Term.since:type_name -> google.protobuf.Timestamp
+	23, // 14: keelson.v1.Term.until:type_name -> google.protobuf.Timestamp
+	9,  // 15: keelson.v1.Term.gaps:type_name -> keelson.v1.Gap
+	23, // 16: keelson.v1.Gap.since:type_name -> google.protobuf.Timestamp
+	23, // 17: keelson.v1.Gap.until:type_name -> google.protobuf.Timestamp
+	0,  // 18: keelson.v1.GetStatusResponse.members:type_name -> keelson.v1.Member
+	8,  // 19: keelson.v1.GetStatusResponse.terms:type_name -> keelson.v1.Term
+	22, // 20: keelson.v1.GetStatusResponse.staleness:type_name -> google.protobuf.Duration
+	7,  // 21: keelson.v1.GetStatusResponse.problems:type_name -> keelson.v1.Problem
+	24, // 22: keelson.v1.GetStatusResponse.policies:type_name -> keelson.v1.Policy
+	25, // 23: keelson.v1.GetStatusResponse.work:type_name -> keelson.v1.ListJobsResponse
+	26, // 24: keelson.v1.GetStatusResponse.runs:type_name -> keelson.v1.Run
+	23, // 25: keelson.v1.GetStatusResponse.time:type_name -> google.protobuf.Timestamp
+	2,  // 26: keelson.v1.GetStatusResponse.settings:type_name -> keelson.v1.Settings
+	3,  // 27: keelson.v1.GetStatusResponse.archive:type_name -> keelson.v1.Archive
+	4,  // 28: keelson.v1.GetStatusResponse.standbys:type_name -> keelson.v1.Standby
+	23, // 29: keelson.v1.GetStatusResponse.cluster_time:type_name -> google.protobuf.Timestamp
+	12, // 30: keelson.v1.GetStatusResponse.lost:type_name -> keelson.v1.LostMember
+	23, // 31: keelson.v1.GetStatusResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
+	23, // 32: keelson.v1.LostMember.since:type_name -> google.protobuf.Timestamp
+	20, // 33: keelson.v1.FinishUpgradeResponse.doubted:type_name -> keelson.v1.DoubtedSpan
+	23, // 34: keelson.v1.DoubtedSpan.min_time:type_name -> google.protobuf.Timestamp
+	23, // 35: keelson.v1.DoubtedSpan.max_time:type_name -> google.protobuf.Timestamp
+	0,  // 36: keelson.v1.Upgrade.members:type_name -> keelson.v1.Member
+	10, // 37: keelson.v1.ClusterService.GetStatus:input_type -> keelson.v1.GetStatusRequest
+	13, // 38: keelson.v1.ClusterService.TransferLeadership:input_type -> keelson.v1.TransferLeadershipRequest
+	16, // 39: keelson.v1.ClusterService.RemoveMember:input_type -> keelson.v1.RemoveMemberRequest
+	15, // 40: keelson.v1.ClusterService.SetPriority:input_type -> keelson.v1.SetPriorityRequest
+	18, // 41: keelson.v1.ClusterService.FinishUpgrade:input_type -> keelson.v1.FinishUpgradeRequest
+	11, // 42: keelson.v1.ClusterService.GetStatus:output_type -> keelson.v1.GetStatusResponse
+	14, // 43: keelson.v1.ClusterService.TransferLeadership:output_type -> keelson.v1.TransferLeadershipResponse
+	17, // 44: keelson.v1.ClusterService.RemoveMember:output_type -> keelson.v1.RemoveMemberResponse
+	27, // 45: keelson.v1.ClusterService.SetPriority:output_type -> keelson.v1.OrderResponse
+	19, // 46: keelson.v1.ClusterService.FinishUpgrade:output_type -> keelson.v1.FinishUpgradeResponse
+	42, // [42:47] is the sub-list for method output_type
+	37, // [37:42] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_cluster_proto_init() }

@@ -201,3 +201,6 @@ const (
 	Backlog   = 2500 * ms
 	Congested = time.Second
 )
+
+// MaxVoterLag is how far behind a voter may be, and still be counted on to stand in for another.
+const MaxVoterLag = 10 * time.Second

@@ -25,6 +25,8 @@ type results struct {
 	// stuck is set if nothing has committed since the last look, and too few voters are at work on it.
 	// unheard is set if, besides, a majority is there and gets no entries, or a follower reaches further.
 	stuck, unheard bool
+	// full is set while the catalog fills its memory, and a majority has room.
+	full bool
 	// behind is set while maintenance that is due fails, or any would.
 	behind bool
 	// outdone names the follower whose pass it could not match, and that pass.
@@ -82,6 +84,11 @@ var failings = [...]failing{
 		fails: func(r results) bool { return r.batchWait >= timers.SlowLinks }, better: quicker,
 	},
 	{name: "disk", harm: noSaves, confirm: timers.Confirm, fails: func(r results) bool { return r.stalled }, better: quickerDisk},
+	{
+		name: "memory", harm: noSaves, confirm: timers.Confirm,
+		fails:  func(r results) bool { return r.full },
+		better: func(r results, c candidate) bool { return !c.GetFull() && !c.worse(r, 1) },
+	},
 	// While the leader is in doubt, all call the bucket at one pace, and one that keeps getting through wins. Calls that hang
 	// are fewer, so a candidate that has lately had trouble of its own starts to gain later. One that has much needs a trial.
 	{

@@ -380,3 +380,24 @@ func TestTheMeterRemembersAPeakAndCapsOnlyThat(t *testing.T) {
 	near("the present, after a success", m.Present.Strain(), 0)
 	near("the peak, a half-life later", m.Peak().Strain(), maxPeak/2)
 }
+
+func TestALeaderWhoseMemoryIsFullGivesWayOnlyIfAMajorityHasRoom(t *testing.T) {
+	full := func(p *pulse) { p.Full = true }
+	for want, other := range map[uint64]Writer{2: follower(2, health{}), 0: follower(2, health{}, full)} {
+		p, o := leading(other, follower(3, health{CPU: 0.6}))
+		o.Self.Pulse = &pulse{Full: true}
+		var successor candidate
+		for o.Now < 5*time.Second && successor.ID == 0 {
+			o.Now += timers.Tick
+			p.office.results.full = o.aloneFull(o.Self)
+			successor, _ = p.office.judge(o, timers.Tick, p.rank(o), true)
+		}
+		if successor.ID != want {
+			t.Errorf("the lead goes to %d, want %d", successor.ID, want)
+		}
+	}
+	p, o := leading(follower(2, health{}, full), follower(3, health{CPU: 0.6}))
+	if ranked := p.rank(o); ranked[0].ID != 3 {
+		t.Errorf("the full writer comes first")
+	}
+}

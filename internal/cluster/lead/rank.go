@@ -57,12 +57,22 @@ func (p *Policy) rank(o *Observation) (ranked []candidate) {
 		if !leading && c.young(o) {
 			ranked[i].barred = max(c.barred, noMaintenance)
 		}
+		if o.aloneFull(c.Writer) {
+			ranked[i].barred = noSaves
+		}
 		ranked[i].lagging = leading && !c.Current || !leading && c.leaderless() && trust.Newer(newest, c.GetLast().Model())
 	}
 	slices.SortFunc(ranked, func(a, b candidate) int {
 		return cmp.Or(cmp.Compare(a.barred, b.barred), cmp.Compare(b.favour(), a.favour()), cmp.Compare(a.cost(), b.cost()), cmp.Compare(a.Led, b.Led), cmp.Compare(a.ID, b.ID))
 	})
 	return ranked
+}
+
+// aloneFull reports whether a writer would refuse every new file as the leader, though a majority has room for them.
+func (o *Observation) aloneFull(w Writer) bool {
+	return w.GetFull() && o.Voters.Quorum(func(id uint64) bool {
+		return id == o.Self.ID && !o.Self.GetFull() || slices.ContainsFunc(o.Peers, func(p Writer) bool { return p.ID == id && p.Live && !p.GetFull() })
+	})
 }
 
 // median is the middle one of the voters' strains. It takes the silent to have none.

@@ -77,13 +77,17 @@ func (c *Core) nameTaken(p *peer) bool {
 	})
 }
 
-// caughtUp holds a peer against its leader, since in a bare majority nobody is fresher than the bucket allows.
 func (c *Core) caughtUp(p *peer) bool {
+	return p.pulse.GetApplied() >= c.roster.Reconfigured && c.lagOf(p) < timers.Presence+3*c.Lead.RoundTrip()
+}
+
+// lagOf holds a peer against its leader, since in a bare majority nobody is fresher than the bucket allows.
+func (c *Core) lagOf(p *peer) time.Duration {
 	behind := time.Duration(p.pulse.GetStaleness())
 	if own := c.staleness(); c.leading != nil && own != model.UnknownStaleness {
 		behind -= own
 	}
-	return p.pulse.GetApplied() >= c.roster.Reconfigured && behind < timers.Presence+3*c.Lead.RoundTrip()
+	return behind
 }
 
 // vet returns the roster after cmd, unless cmd would be vetoed or would leave no live majority. A removal
@@ -92,10 +96,12 @@ func (c *Core) vet(cmd *logpb.RosterCommand) (roster.Roster, error) {
 	after, err := c.roster.Apply(cmd, c.last, roster.Reconfigures(cmd))
 	remains := c.live
 	if cmd.GetSwap().GetRemove() != 0 {
-		remains = c.staying
+		remains = func(id uint64) bool { // The joint configuration needs them all, and only a commit can leave it.
+			return c.staying(id) && (id == c.Self.ID || c.lagOf(c.peers.byID[id]) <= timers.MaxVoterLag)
+		}
 	}
 	if err == nil && !after.Voters().Quorum(remains) {
-		err = model.Refuse(model.Precondition, "the live voters that remain would be no majority")
+		err = model.Refuse(model.Precondition, "the live voters that remain would be no majority, if those that are stopping or catching up are left out")
 	}
 	return after, err
 }

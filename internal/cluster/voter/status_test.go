@@ -11,6 +11,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/model"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 func TestTheLeaderLearnsOfALinkBetweenFollowersThatIsDown(t *testing.T) {
@@ -53,4 +54,17 @@ func TestATermThatEndsAnOutageSaysThatThereWasNoMajority(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARemovalDoesNotCountOnAWriterThatHasNotCaughtUpSinceItsRestart(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	late := followers[0]
+	late.Crash()
+	s.Commit(leader).Succeeds(10 * time.Second)
+	s.Drop(raftpb.MsgApp, nil, late)
+	late.Start()
+	s.Await("it is live", 10*time.Second, func() bool { return leader.Status().Near[late.ID()].Uptime < time.Second && late.Status().Leader != "" })
+	s.Run(time.Second)
+	equal(t, "it is live", leader.Status().Near[late.ID()].Live, true)
+	s.Ask(leader, &peerpb.Op{Remove: followers[1].ID()}).IsRefused(model.Precondition)
 }

@@ -29,7 +29,9 @@ func unableToServe(status roster.Status) string {
 			return "its disk does not finish a write"
 		case lead.BucketWait(own.Health) >= lead.OutOfOrder:
 			return "it cannot use the bucket, and other writers can"
-		case own.Faults.Uploads && !other.Faults.Uploads:
+		case own.Full && other.TakesPoints():
+			return "the catalog fills its memory, and other writers have room"
+		case own.Faults.Uploads && other.TakesPoints():
 			return "it cannot upload data to the bucket, and other writers can"
 		case own.Staleness > policyStaleness && other.Staleness < policyStaleness/2:
 			return "it is catching up with the other writers"

@@ -11,12 +11,15 @@ func TestAWriterIsUnreadyOnlyForAFaultThatAPeerLacks(t *testing.T) {
 	sound := roster.Report{Live: true}
 	noUploads := roster.Report{Live: true, Faults: roster.Faults{Uploads: true}}
 	noBucket := roster.Report{Live: true, Health: roster.Health{Bucket: 100}}
+	full := roster.Report{Live: true, Full: true}
 	behind := roster.Report{Live: true, Staleness: time.Minute}
 	for name, c := range map[string]struct {
 		own, other roster.Report
 		unready    bool
 	}{
 		"its uploads fail":               {noUploads, sound, true},
+		"its memory is full":             {full, sound, true},
+		"both are full":                  {full, full, false},
 		"its bucket fails":               {noBucket, sound, true},
 		"the other's uploads fail":       {sound, noUploads, false},
 		"all uploads fail":               {noUploads, noUploads, false},

@@ -16,6 +16,8 @@ type crew struct {
 	quorums trust.Quorums
 	reports map[uint64]roster.Report
 	ids     []uint64
+	// tookPoints is set if all of them together can save points. Any part of them must then be able to as well.
+	tookPoints bool
 }
 
 // crewOf is stricter than Live. A voter that is stopping, has a hung disk or is still catching up answers,
@@ -27,7 +29,14 @@ func crewOf(r roster.Roster, reports map[uint64]roster.Report) crew {
 			c.ids = append(c.ids, m.ID)
 		}
 	}
+	c.tookPoints = c.takesPoints()
 	return c
+}
+
+// takesPoints reports whether one of them can upload points, and a majority has room for their files.
+func (c crew) takesPoints() bool {
+	hasRoom := func(id uint64) bool { return slices.Contains(c.ids, id) && !c.reports[id].Full }
+	return c.quorums.Quorum(hasRoom) && slices.ContainsFunc(c.ids, func(id uint64) bool { return c.reports[id].TakesPoints() })
 }
 
 func quorumsOf(voters roster.Voters) trust.Quorums {
@@ -62,6 +71,9 @@ func (c crew) outside(zone string) crew {
 // saves reports whether one of them could lead enough of the others. A bare majority needs the ledger too, and
 // the leader and a majority must have no doubt of the epoch.
 func (c crew) saves() bool {
+	if c.tookPoints && !c.takesPoints() {
+		return false
+	}
 	return slices.ContainsFunc(c.ids, func(leader uint64) bool {
 		follows := func(id uint64) bool {
 			return slices.Contains(c.ids, id) && !slices.Contains(c.reports[id].Unheard, leader) && !slices.Contains(c.reports[leader].Unheard, id)

@@ -18,6 +18,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 func TestStatusVouchesOnlyForWritersThatWouldGoOnSaving(t *testing.T) {
@@ -25,6 +26,10 @@ func TestStatusVouchesOnlyForWritersThatWouldGoOnSaving(t *testing.T) {
 	noBucket := roster.Report{Live: true, Health: roster.Health{Bucket: 9}}
 	denied := roster.Report{Live: true, Faults: roster.Faults{Ledger: true}}
 	noUploads := roster.Report{Live: true, Faults: roster.Faults{Uploads: true}}
+	full := roster.Report{Live: true, Full: true}
+	starting := func(uptime time.Duration) roster.Report {
+		return roster.Report{Live: true, Staleness: model.UnknownStaleness, Uptime: uptime}
+	}
 	doubts := roster.Report{Live: true, EpochInDoubt: true}
 	deaf := func(to uint64, since time.Duration) roster.Report {
 		return roster.Report{Live: true, Unheard: []uint64{to}, CutFor: since}
@@ -48,6 +53,10 @@ func TestStatusVouchesOnlyForWritersThatWouldGoOnSaving(t *testing.T) {
 		"two of five do":         {[]roster.Report{doubts, doubts, up, up, up}, "12", 0, nil},
 		"uploads are denied":     {[]roster.Report{noUploads, noUploads, noUploads}, "123", 1, []string{bucketDown}},
 		"one writer's are":       {[]roster.Report{up, noUploads, up}, "123", 1, []string{bucketFails}},
+		"two writers' are":       {[]roster.Report{up, noUploads, noUploads}, "23", 0, []string{bucketFails, bucketFails}},
+		"one's memory is full":   {[]roster.Report{up, up, full}, "3", 0, []string{memoryShort}},
+		"one has just started":   {[]roster.Report{up, up, starting(time.Second)}, "3", 0, nil},
+		"it never catches up":    {[]roster.Report{up, up, starting(time.Minute)}, "3", 0, []string{writerStalled}},
 		"a writer is throttled":  {[]roster.Report{up, {Live: true, Faults: roster.Faults{Throttled: true}}, up}, "123", 1, []string{bucketThrottled}},
 		"the gate fails":         {[]roster.Report{up, {Live: true, Faults: roster.Faults{Holdup: "the gate fails"}}, up}, "123", 1, []string{maintenanceStuck}},
 	} {

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -30,7 +31,7 @@ func JobsOf(look service.Look, deletes []*api.Job, table string, now time.Time) 
 		res.ClockBehind = durationpb.New(clock.Lag())
 	}
 	for setback := range work.Setbacks(jobs.Clock(clock)) {
-		if files, failure := look(); work.Moot(setback, files) && failure() == nil {
+		if files, failure := look(); (work.Moot(setback, files) || isSpent(work, setback.Job, files)) && failure() == nil {
 			continue
 		}
 		job := jobOf(setback.Job, "failing")
@@ -73,4 +74,19 @@ func RunsOf(view *state.View, req *api.ListRunsRequest) (runs []*api.Run) {
 	}
 	slices.Reverse(runs)
 	return runs
+}
+
+// isSpent reports whether a job that failed has left nothing to do. It had only keys to seal and has closed, or it was a merge
+// of files that have gone. A failure of the work that is still due is listed by its own attempt.
+func isSpent(work *tables.View, job *logpb.Job, files jobs.Lister) bool {
+	if work.Job(job.Id) != nil {
+		return false
+	}
+	if job.Kind != jobs.Compaction {
+		return job.Void
+	}
+	for range files.Files(model.Selection{Table: job.Table, Span: spans.Of(job)}) {
+		return false
+	}
+	return true
 }

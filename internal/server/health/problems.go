@@ -128,9 +128,9 @@ func (m *Monitor) withProblems(status *api.GetStatusResponse) *api.GetStatusResp
 
 // fullPeers names the other live writers whose memory the catalog fills.
 func (m *Monitor) fullPeers() (names []string) {
-	reports := m.node.Status().Near
+	news := m.node.Status()
 	for _, writer := range m.node.Replica().Roster().Writers() {
-		if report := reports[writer.ID]; report.Live && report.Full {
+		if report := news.Near[writer.ID]; report.Live && report.Full && writer.ID != news.Self.ID {
 			names = append(names, writer.Name)
 		}
 	}

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	maxVoterStaleness = 10 * time.Second
+	maxVoterStaleness = timers.MaxVoterLag
 	// maxLearnerSilence is well past a restart, and before the roster forgets the member.
 	maxLearnerSilence = 10 * time.Second
 	// lostNotice is how long a reader or compactor that fell silent is missed, if none takes its place.
@@ -173,7 +173,9 @@ func (p *problems) inLiveVoter(m *api.Member, led bool) {
 		p.add(maintenanceStuck, "All maintenance waits, checkpoints included. On %s, %s.", m.Name, m.Report.Holdup)
 	}
 	bound, sick := m.Report.Staleness.AsDuration(), m.Report.Health.GetSick()
-	switch {
+	switch starting := m.Report.CatchingUpFor.AsDuration(); {
+	case starting > maxVoterStaleness && led:
+		p.add(writerStalled, "%s started %v ago and has not caught up, so it helps to save nothing.", m.Name, starting.Round(time.Second))
 	case bound <= maxVoterStaleness:
 	case sick != "":
 		p.add(writerStalled, "%s is sick (%s) and may be %v behind, so it helps to save nothing.", m.Name, sick, bound.Round(time.Second))
@@ -203,7 +205,7 @@ func (p *problems) inLearners(status *api.GetStatusResponse) {
 			case m.Role != string(role.role):
 			case judges && r.GetSilence().AsDuration() > maxLearnerSilence || r.GetStaleness().AsDuration() > service.MaxStaleness:
 				lost = append(lost, m.Name)
-			default:
+			case r.GetStaleness() != nil: // One that has never caught up stands in for none.
 				working++
 			}
 		}

@@ -137,6 +137,9 @@ func reportOf(role model.Role, r roster.Report, furthest uint64) *api.Report {
 		report.Health = &api.Health{Cpu: h.CPU, Disk: h.Disk, Bucket: h.Bucket, Load: h.Load}
 		report.Settings, report.Leaving, report.EpochInDoubt = settingsOf(r.Settings), r.Leaving, r.EpochInDoubt
 		report.Throttled = r.Faults.Throttled
+		if r.Staleness == model.UnknownStaleness && r.Uptime > 0 {
+			report.CatchingUpFor = durationpb.New(r.Uptime)
+		}
 		report.UploadsFail, report.LedgerFails, report.Holdup = r.Faults.Uploads, r.Faults.Ledger, r.Faults.Holdup
 		if h.Sick() {
 			_, report.Health.Sick = h.Worst()

@@ -66,6 +66,8 @@ type Report struct {
 
 	// The rest is known of writers only. Leaving is set once it has been told to stop.
 	Leaving bool
+	// Uptime is for how long its process has run.
+	Uptime time.Duration
 	// Unheard holds the other voters that it does not count as live. CutFor is for how long one of those has
 	// been live as this node sees it.
 	Unheard []uint64
@@ -117,6 +119,9 @@ func (h Health) Strain() float64 {
 	strain, _ := h.Worst()
 	return strain
 }
+
+// TakesPoints reports whether nothing of a writer's own makes it refuse every point.
+func (r Report) TakesPoints() bool { return !r.Full && !r.Faults.Uploads }
 
 // Sick reports whether the writer should not lead while a healthy one could.
 func (h Health) Sick() bool { return h.Strain() >= 1 }

@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -31,6 +32,8 @@ type class struct {
 	// area is the name that follows ownPrefix in the key, or else dataArea.
 	area  string
 	trial bool
+	// job is set for the uploads of maintenance and of its trials, which go to few folders and so say nothing of points.
+	job bool
 }
 
 // rewrites reports whether the calls write the same few keys again and again.
@@ -41,14 +44,20 @@ func (c class) rewrites() bool {
 func classOf(operation, key string) class {
 	own, isOwn := strings.CutPrefix(key, ownPrefix)
 	if !isOwn {
-		return class{operation, dataArea, strings.HasSuffix(key, TrialSuffix)}
+		return class{operation: operation, area: dataArea, trial: strings.HasSuffix(key, TrialSuffix)}
 	}
 	area, _, _ := strings.Cut(own, "/")
-	return class{operation, area, strings.HasSuffix(own, TrialSuffix)}
+	return class{operation: operation, area: area, trial: strings.HasSuffix(own, TrialSuffix)}
 }
+
+type jobKey struct{}
+
+// ForJob marks the calls of maintenance.
+func ForJob(ctx context.Context) context.Context { return context.WithValue(ctx, jobKey{}, true) }
 
 // outage is a run of calls of which none has worked.
 type outage struct {
+	// began is when the first had failed, and not when that was sent: a pause of this process fails the calls that it spans.
 	began, last time.Time
 	failures    int
 	err         error
@@ -73,16 +82,17 @@ func newOutages(logger *slog.Logger) *outages {
 	return &outages{logger: logger, byClass: map[class]outage{}}
 }
 
-func (t *outages) note(c class, began, now time.Time, err error) {
+func (t *outages) note(c class, now time.Time, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	o := t.byClass[c]
 	if err == nil {
-		if c.operation == putObject && !c.trial && !c.rewrites() {
+		if c.operation == putObject && !c.trial && !c.job && !c.rewrites() {
 			t.created = now
 		}
 		if c.area == dataArea { // A trial's folder may be denied while the tables' are not, and a real call says more.
-			delete(t.byClass, class{c.operation, dataArea, true})
+			delete(t.byClass, class{operation: c.operation, area: dataArea, trial: true})
+			delete(t.byClass, class{operation: c.operation, area: dataArea, job: true}) // The jobs name their own folder.
 		}
 		if delete(t.byClass, c); o.logged {
 			t.logger.Info("the bucket works again", "operation", c.operation, "of", c.area)
@@ -92,7 +102,7 @@ func (t *outages) note(c class, began, now time.Time, err error) {
 		return
 	}
 	if !o.current(now) {
-		o = outage{began: began}
+		o = outage{began: now}
 	}
 	if o.last, o.err, o.failures = now, err, o.failures+1; o.lasts(now) && !o.logged {
 		o.logged = true
@@ -130,7 +140,7 @@ func (t *outages) faults(now time.Time) (uploads, ledger bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for c, o := range t.byClass {
-		uploads = uploads || c.operation == putObject && c.area == dataArea && o.lasts(now)
+		uploads = uploads || c.operation == putObject && c.area == dataArea && !c.job && o.lasts(now)
 		ledger = ledger || c.area == ledgerArea && (o.lasts(now) || c.trial && o.failures >= doubtful && o.current(now))
 	}
 	return uploads, ledger

@@ -37,7 +37,7 @@ func (t *traffic) install(stack *middleware.Stack) error {
 		func(ctx context.Context, in middleware.InitializeInput, next middleware.InitializeHandler) (middleware.InitializeOutput, middleware.Metadata, error) {
 			began := time.Now()
 			out, metadata, err := next.HandleInitialize(ctx, in)
-			t.count(stack.ID(), keyOf(in.Parameters), began, time.Now(), err)
+			t.count(ctx, stack.ID(), keyOf(in.Parameters), began, time.Now(), err)
 			return out, metadata, err
 		}), middleware.Before)
 }
@@ -52,7 +52,7 @@ func keyOf(input any) string {
 	return ""
 }
 
-func (t *traffic) count(operation, key string, began, now time.Time, err error) {
+func (t *traffic) count(ctx context.Context, operation, key string, began, now time.Time, err error) {
 	status := "ok"
 	if answer, ok := errors.AsType[*smithyhttp.ResponseError](err); ok && answer.HTTPStatusCode() != 0 {
 		status = strconv.Itoa(answer.HTTPStatusCode())
@@ -67,7 +67,11 @@ func (t *traffic) count(operation, key string, began, now time.Time, err error) 
 	t.seconds.WithLabelValues(operation, status).Observe(now.Sub(began).Seconds())
 	// A role may be denied the other operations.
 	if !errors.Is(err, context.Canceled) && (operation == getObject || operation == putObject) {
-		t.note(classOf(operation, strings.TrimPrefix(key, t.prefix)), began, now, err)
+		c := classOf(operation, strings.TrimPrefix(key, t.prefix))
+		if ctx.Value(jobKey{}) != nil && operation == putObject && c.area == dataArea {
+			c.job, c.trial = true, false
+		}
+		t.note(c, now, err)
 	}
 }
 

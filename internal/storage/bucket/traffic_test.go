@@ -7,8 +7,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 )
 
 func TestOnlyALastingFailureIsNamedAndItIsLoggedOnce(t *testing.T) {
@@ -30,7 +28,7 @@ func TestOnlyALastingFailureIsNamedAndItIsLoggedOnce(t *testing.T) {
 		{27, "PutObject", nil, nil},
 	} {
 		now := start.Add(step.second * time.Second)
-		if calls.count(step.operation, "data/file", now, now, step.err); !errors.Is(calls.failure(now), step.want) {
+		if calls.count(t.Context(), step.operation, "data/file", now, now, step.err); !errors.Is(calls.failure(now), step.want) {
 			t.Errorf("at %d s the failure is %v, want %v", step.second, calls.failure(now), step.want)
 		}
 	}
@@ -47,8 +45,8 @@ func TestCallsThatWorkHideNoOutageOfAnotherKindOfObject(t *testing.T) {
 		run := func(witnessErr error) {
 			for range 5 {
 				now = now.Add(time.Second)
-				calls.count(putObject, key, now, now, denied)
-				calls.count(putObject, witness, now, now, witnessErr)
+				calls.count(t.Context(), putObject, key, now, now, denied)
+				calls.count(t.Context(), putObject, witness, now, now, witnessErr)
 			}
 		}
 		run(nil)
@@ -56,7 +54,7 @@ func TestCallsThatWorkHideNoOutageOfAnotherKindOfObject(t *testing.T) {
 			t.Errorf("with %s denied: uploads fail %v, the ledger %v, with %v", key, uploads, ledger, calls.failure(now))
 		}
 		run(denied)
-		if calls.count(putObject, witness, now, now, nil); calls.failure(now) != nil {
+		if calls.count(t.Context(), putObject, witness, now, now, nil); calls.failure(now) != nil {
 			t.Errorf("an outage of everything has ended, and %s still has %v", key, calls.failure(now))
 		}
 	}
@@ -66,8 +64,8 @@ func TestAFailureNamesEveryKindOfCallThatFails(t *testing.T) {
 	calls, now := newTraffic(slog.New(slog.DiscardHandler), ""), time.Now()
 	for range 5 {
 		now = now.Add(time.Second)
-		calls.count(getObject, "cluster/data/file", now, now, ErrDenied)
-		calls.count(getObject, LedgerPrefix+"cluster/1", now, now, ErrDenied)
+		calls.count(t.Context(), getObject, "cluster/data/file", now, now, ErrDenied)
+		calls.count(t.Context(), getObject, LedgerPrefix+"cluster/1", now, now, ErrDenied)
 	}
 	if err := calls.failure(now); err == nil || !strings.Contains(err.Error(), "GetObject of data, GetObject of ledger") {
 		t.Errorf("the failure is %v", err)
@@ -78,8 +76,8 @@ func TestUploadsThatWorkOutweighTrialsThatFail(t *testing.T) {
 	calls, now := newTraffic(slog.New(slog.DiscardHandler), ""), time.Now()
 	for range 10 {
 		now = now.Add(time.Second)
-		calls.count(putObject, "cluster/data/wind/file", now, now, nil)
-		calls.count(putObject, "cluster/data/old/file"+TrialSuffix, now, now, ErrDenied)
+		calls.count(t.Context(), putObject, "cluster/data/wind/file", now, now, nil)
+		calls.count(t.Context(), putObject, "cluster/data/old/file"+TrialSuffix, now, now, ErrDenied)
 	}
 	if uploads, _ := calls.faults(now); uploads || calls.failure(now) != nil {
 		t.Errorf("uploads are said to fail: %v", calls.failure(now))
@@ -91,21 +89,34 @@ func TestOneFolderThatFailsIsNoOutageOfAllUploads(t *testing.T) {
 	calls, now := newTraffic(slog.New(slog.DiscardHandler), ""), time.Now()
 	for range 10 {
 		now = now.Add(time.Second)
-		calls.count(putObject, "cluster/data/wind_1m/file", now, now, ErrDenied)
-		calls.count(putObject, "cluster/data/trial/file"+TrialSuffix, now, now, nil)
+		calls.count(ForJob(t.Context()), putObject, "cluster/data/wind_1m/file", now, now, ErrDenied)
+		calls.count(t.Context(), putObject, "cluster/data/trial/file"+TrialSuffix, now, now, nil)
 	}
-	var wrong error
-	if uploads, _ := calls.faults(now); uploads {
-		wrong = errors.New("all uploads are said to fail")
+	if uploads, _ := calls.faults(now); uploads || calls.failure(now) != nil {
+		t.Errorf("all uploads are said to fail: %v", calls.failure(now))
 	}
-	known.Bug(t, wrong)
+}
+
+func TestCallsThatSpanAPauseAreNoOutage(t *testing.T) {
+	calls, began := newTraffic(slog.New(slog.DiscardHandler), ""), time.Now()
+	woke := began.Add(4 * time.Second)
+	for range 3 {
+		calls.count(t.Context(), putObject, "_keelson/writers/1", began, woke, context.DeadlineExceeded)
+	}
+	if err := calls.failure(woke); err != nil {
+		t.Errorf("after the pause: %v", err)
+	}
+	calls.count(t.Context(), putObject, "_keelson/writers/1", woke, woke.Add(lasting), context.DeadlineExceeded)
+	if calls.failure(woke.Add(lasting)) == nil {
+		t.Error("a later call has failed too, and there is no outage")
+	}
 }
 
 func TestAFewWritesOfTheLedgerThatAreTurnedAwayAreNoFault(t *testing.T) {
 	calls, now := newTraffic(slog.New(slog.DiscardHandler), ""), time.Now()
 	for range 2 * doubtful {
 		now = now.Add(100 * time.Millisecond)
-		calls.count(putObject, LedgerPrefix+"cluster/1", now, now, ErrThrottled)
+		calls.count(t.Context(), putObject, LedgerPrefix+"cluster/1", now, now, ErrThrottled)
 	}
 	if _, ledger := calls.faults(now); ledger {
 		t.Error("the ledger is said to fail")

@@ -197,6 +197,9 @@ func (v view) tableOf(ctx context.Context, r bucket.Request) string {
 
 // Do implements bucket.Client.
 func (v view) Do(ctx context.Context, r bucket.Request) (bucket.Reply, error) {
+	if v.class == Maintenance || v.class == Trial {
+		ctx = bucket.ForJob(ctx)
+	}
 	if v.class == Trial && r.Op.Writes() {
 		return v.rehearse(ctx, r)
 	}
