@@ -146,3 +146,12 @@ Most were played again with one command of maintenance in eight mutated, which m
 
 Each of the 29 comparisons with level 6 in package `state` was then moved up a level, one at a time, and the histories caught 22. Two of those needed a history that reaches no new statement, so coverage alone is a poor guide.
 Of the other seven, some are in code that no entry runs, such as the encoding of a tick. The rest need a state that no recorded test makes. The first recording had left out the tests of `tables`, and this trial showed that.
+
+## Level 8, and the record of level 7
+
+Level 7 was recorded in a checkout of ad291e16fbb3 before any fix touched the state. A patched `State.Apply` wrote the snapshot at which each state began, and its entries. The tests of the packages that use the state, 120 seeds of the model of points, and the failing cases of orders, regions and sums on real processes
+gave the histories. Each was played again with one tick in six replaced by an earlier order, a drop or an undo. The unpatched release computed every sum, for 13,215 histories of 1.29 million steps. Time ran out for about 8,000 more.
+
+Coverage alone was a poor guide at level 6, so this time the 147 histories of the failing cases were kept whatever they reach: they are just where a fix changes a rule. Two greedy passes for statements added the rest, which makes 393 in `testdata/level7`.
+
+`Roster.Raised` again stood for two things. A retried order goes by it to get the body of its first attempt, which must mean the raise to level 7 and not the latest one. `RecordedAfter` now keeps that.
