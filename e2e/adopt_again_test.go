@@ -168,12 +168,13 @@ func TestAnErasedOriginalThatIsUploadedAgainBringsNoRowBack(t *testing.T) {
 	c.check(c.WaitReady(c.ctx()))
 
 	rest := without(points, isNorth)
-	for _, again := range [][]byte{c.parquetOf(points), c.parquetOf(points[1:])} {
+	for _, again := range [][]byte{c.parquetOf(points), c.parquetOf(points[1:]), c.parquetOf(rest)} {
 		c.upload(key, again)
 		c.adopt("wind", "old", "--yes").expect(t, 3, "would return")
 	}
 	c.check(holdsExactly(c.ctx(), c.client(), "wind", time.Second, rest))
-	c.upload(key, c.parquetOf(rest))
+	c.check(c.objects().Delete(c.ctx(), []string{key}))
+	c.upload("old/moved.parquet", c.parquetOf(rest))
 	c.adopt("wind", "old", "--yes").expect(t, 0, "Adopted 1 file")
 	c.check(holdsExactly(c.ctx(), c.client(c.Nodes(model.Reader)[0]), "wind", time.Second, rest))
 	c.awaitDelete(index, "is erased")

@@ -10,6 +10,6 @@
 
 **Cost.** A scrubbed file is refused in each run until it is moved. A folder that uses its keys again after a drop needs new keys.
 
-**Changed tests.** One row of `TestOnlyItsTagsShowThatAnOriginalLacksErasedRows` now demands the refusal. `TestAnOriginalThatNoDeleteHasMetIsForgottenOnceItIsGone` lets the original expire, where it dropped it.
+**Changed tests.** One row of `TestOnlyItsTagsShowThatAnOriginalLacksErasedRows` now demands the refusal. `TestAnOriginalThatNoDeleteHasMetIsForgottenOnceItIsGone` lets the original expire, where it dropped it. `TestAnErasedOriginalThatIsUploadedAgainBringsNoRowBack` demands the refusal of the scrubbed file too, and then adopts it under another key, as that advises.
 
 **Test.** `TestNoUploadTakesTheKeyOfAnErasedOriginal`.
