@@ -7,16 +7,22 @@
 package known
 
 import (
+	"slices"
+	"strings"
 	"testing"
 )
 
-// Bug takes the result of a test that fails every time. It fails the test if the bug did not show, so that a
-// fix cannot leave its mark and its line on that page behind.
-func Bug(t testing.TB, wrong error) {
+// Bug takes the result of a test that fails every time, and the words that its error is expected to have. It fails the
+// test if the bug did not show, so that a fix cannot leave its mark and its line on that page behind. It also does if
+// the error lacks those words, so that a worse bug cannot hide behind a known one.
+func Bug(t testing.TB, wrong error, expected ...string) {
 	t.Helper()
-	if wrong == nil {
+	switch {
+	case wrong == nil:
 		t.Errorf("this known bug did not show. If it is fixed, make this an ordinary test, and take it out of docs/known-issues.md")
-		return
+	case slices.ContainsFunc(expected, func(words string) bool { return !strings.Contains(wrong.Error(), words) }):
+		t.Errorf("the known bug says %q, and this is another failure: %v", expected, wrong)
+	default:
+		t.Logf("expected to fail: %v", wrong)
 	}
-	t.Logf("expected to fail: %v", wrong)
 }

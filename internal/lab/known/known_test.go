@@ -12,10 +12,10 @@ type outcome struct {
 
 func (o *outcome) Errorf(string, ...any) { o.failed = true }
 
-func TestOnlyABugThatDoesNotShowFails(t *testing.T) {
-	for _, wrong := range []error{errors.New("shown"), nil} {
+func TestOnlyTheExpectedBugPasses(t *testing.T) {
+	for wrong, fails := range map[error]bool{errors.New("it is late by 3s"): false, errors.New("it has lost a row"): true, nil: true} {
 		got := &outcome{TB: t}
-		if Bug(got, wrong); got.failed != (wrong == nil) {
+		if Bug(got, wrong, "is late"); got.failed != fails {
 			t.Errorf("given %v, it failed: %v", wrong, got.failed)
 		}
 	}
