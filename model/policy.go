@@ -12,6 +12,10 @@ type Policy struct {
 	Window time.Duration
 	// Grain is the window of the rollup that fills the table, or zero if it holds raw rows.
 	Grain time.Duration
+	// Raw is the raw table below a rollup, or empty.
+	Raw string
+	// HasFiles is set if the table itself has a file.
+	HasFiles bool
 	// RoundedUntil is zero unless windows that begin before it may stem from below level 3, which kept integers as doubles.
 	RoundedUntil int64
 	// StripeTag is the tag by which to spread the table's series over files, if one has been chosen.

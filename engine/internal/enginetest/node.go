@@ -81,6 +81,7 @@ type Node[I Ingest, Q api.QueryServiceHandler, E Executor] struct {
 	// Sources holds the source of each rollup, and Coverage what is said of a table for any span.
 	Sources  map[string]string
 	Coverage map[string]model.Coverage
+	Values   map[string]model.Value
 	// Fetched counts bytes.
 	Fetched, Requests int64
 }
@@ -93,7 +94,7 @@ func New[I Ingest, Q api.QueryServiceHandler, E Executor](
 		Budget: budget.New(budget.Config{Cores: runtime.GOMAXPROCS(0)}),
 		Rules:  model.Policy{Cutoff: math.MinInt64}, AtLevel: 4, Unversioned: true,
 		Origins: map[string]string{}, Grains: map[string]time.Duration{}, Objects: map[string][]byte{},
-		Sources: map[string]string{}, Coverage: map[string]model.Coverage{},
+		Sources: map[string]string{}, Coverage: map[string]model.Coverage{}, Values: map[string]model.Value{},
 	}
 	n.Ingest, n.Queries, n.Executor = ingest(n, n), queries(n, n), executor(n)
 	return n
@@ -105,6 +106,10 @@ func (n *Node[I, Q, E]) Policy(table string) model.Policy {
 	defer n.Mu.Unlock()
 	policy := n.Rules
 	policy.Origin, policy.Grain = n.Origins[table], n.Grains[table]
+	policy.HasFiles = slices.ContainsFunc(n.Files, func(file model.File) bool { return file.Table == table })
+	for below := n.Sources[table]; below != "" && below != policy.Raw; below = n.Sources[below] {
+		policy.Raw = below
+	}
 	if _, ok := n.Expired.Load(table); ok {
 		policy.Cutoff = math.MaxInt64
 	}

@@ -70,3 +70,24 @@ func (s *state) Lineage(table string) model.Lineage {
 }
 
 func (s *state) Coverage(table string, _ model.Span) model.Coverage { return s.coverage[table] }
+
+// Get implements host.Catalog.
+func (n *Node[I, Q, E]) Get(_ context.Context, key string, _ model.Freshness) (model.Value, error) {
+	n.Mu.Lock()
+	defer n.Mu.Unlock()
+	return n.Values[key], nil
+}
+
+// CompareAndSet implements host.Catalog.
+func (n *Node[I, Q, E]) CompareAndSet(_ context.Context, key string, version uint64, value []byte) (uint64, error) {
+	n.Mu.Lock()
+	defer n.Mu.Unlock()
+	if n.Values[key].Version != version {
+		return 0, model.Refuse(model.Conflict, "%s has another version", key)
+	}
+	n.Index++
+	if n.Values[key] = (model.Value{Bytes: value, Version: n.Index}); len(value) == 0 {
+		delete(n.Values, key)
+	}
+	return n.Index, nil
+}

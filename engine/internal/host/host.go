@@ -22,11 +22,16 @@ const (
 // UnsyncedLevel is the level from which a restore reads the marks of model.Unsynced.
 const UnsyncedLevel = 7
 
+// ValuesLevel is the level from which the log holds a database's own values.
+const ValuesLevel = 7
+
 // Catalog is the part of a Keelson node that the engine uses.
 type Catalog interface {
 	BeginWrite(*http.Request) *txn.Write
 	State(context.Context, model.Freshness) (model.State, error)
 	Policy(table string) model.Policy
+	Get(ctx context.Context, key string, fresh model.Freshness) (model.Value, error)
+	CompareAndSet(ctx context.Context, key string, version uint64, value []byte) (index uint64, err error)
 	Overloaded() bool
 	Level() int
 	Now() time.Time

@@ -61,6 +61,8 @@ type options struct {
 	partial bool
 	// noSync answers without waiting for the archive.
 	noSync bool
+	// shares is set if the sender has only some of a table's series.
+	shares bool
 }
 
 func (d *dialect) options(rawQuery string) (o options, err error) {

@@ -28,7 +28,7 @@ type Service struct {
 	queue    *flushQueue
 	deposits deposits
 	discards discards
-	begun    begunTables
+	locks    scopeLocks
 }
 
 // New returns a service that commits to the catalog what it has uploaded.
@@ -118,9 +118,9 @@ type text interface {
 // they passed the door, and that must cost only the lines which it turns away.
 func (in *Service) saveLines(client context.Context, lines text, o options) (outcome error) {
 	parser, read := points.Parser{Precision: o.precision, Version1: o.version1}, time.Now()
-	doors := scopedDoors{catalog: in.catalog, scope: model.ScopeOf(client), begun: &in.begun}
+	doors := scopedDoors{catalog: in.catalog, scope: model.ScopeOf(client), locks: &in.locks}
 	defer func() { doors.end(outcome) }()
-	parser.Required = doors.scope.Tags
+	parser.Required, o.shares = doors.scope.Tags, len(doors.scope.Tags) > 0
 	parser.Door = func(table string) func(int64) error { return doors.of(table, o) }
 	var refusal error
 	for tried, current := -1, false; ; {

@@ -92,7 +92,7 @@ func (t *textInParts) save(parser *points.Parser, _ points.Batch, o options) (po
 			return errors.New("a policy has changed meanwhile")
 		}
 		w := newWrite(t.places[0], 0)
-		w.tables, w.origin, w.noSync = p.tables, o.origin, o.noSync
+		w.tables, w.options = p.tables, o
 		t.places = t.places[1:]
 		tasks.Go(func() { t.queue.flush([]write{w}) })
 		underWay = append(underWay, func() error {

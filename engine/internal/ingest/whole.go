@@ -63,7 +63,7 @@ func (t *wholeText) read(parser *points.Parser) (points.Batch, error) {
 }
 
 func (t *wholeText) save(_ *points.Parser, batch points.Batch, o options) (points.Batch, error) {
-	t.write.tables, t.write.origin, t.write.noSync = batch.Tables, o.origin, o.noSync
+	t.write.tables, t.write.options = batch.Tables, o
 	t.write.weight = t.write.ticket.weigh()
 	t.body.held.endDeposit()
 	return batch, t.queue.save(t.write)

@@ -12,9 +12,8 @@ import (
 type write struct {
 	*txn.Write
 	tables map[string]*points.Pile
-	origin origin
+	options
 	bytes  int
-	noSync bool
 	weight weight
 	// ticket is nil for a write that has passed no door.
 	ticket *ticket

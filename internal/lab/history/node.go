@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -116,6 +117,15 @@ func (n *node) Level() int                 { return int(n.cluster.replica.Roster
 func (*node) ToWriter() http.Handler { return nil } // It is one.
 
 func (*node) Demand(*http.Request, model.Right, string) error { return nil } // It has no credentials.
+
+// The engine keeps values only for scopes, which need credentials too.
+func (*node) Get(context.Context, string, model.Freshness) (model.Value, error) {
+	return model.Value{}, errors.ErrUnsupported
+}
+
+func (*node) CompareAndSet(context.Context, string, uint64, []byte) (uint64, error) {
+	return 0, errors.ErrUnsupported
+}
 
 func (n *node) BeginWrite(r *http.Request) *txn.Write {
 	return txn.Begin(n, txn.Client{Context: r.Context(), Arrived: n.Now()}) // It is never paused.

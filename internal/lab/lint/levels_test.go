@@ -30,7 +30,7 @@ var mayCompareLevels = []string{
 	"internal/cluster/voter/time.go", "internal/server/admin/undo.go", "internal/server/admin/impact.go", "internal/server/admin/backup.go",
 	// Where a file or an object is made.
 	"engine/internal/executor/dense.go", "engine/internal/executor/rollup.go",
-	"engine/internal/ingest/flush.go", "engine/internal/parquetfile/flush.go", "engine/internal/parquetfile/nanoseconds.go",
+	"engine/internal/ingest/flush.go", "engine/internal/ingest/scope_lock.go", "engine/internal/parquetfile/flush.go", "engine/internal/parquetfile/nanoseconds.go",
 	"internal/cluster/voter/founding.go", "internal/cluster/voter/rest.go", "internal/node/records.go", "internal/node/tail.go",
 	// What is no part of the product.
 	"internal/lab/",

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -11,6 +13,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -93,11 +96,32 @@ func (s *Service) vet(ctx context.Context, change model.Change) (begun []string,
 	case view.Answered(change.ID): // A retry gets its first answer, although its objects may have been merged away since.
 		return nil, nil
 	}
+	if err := checkOrigins(change); err != nil {
+		return nil, err
+	}
 	owned, begun, err := s.screenNow(ctx, change)
 	if err != nil {
 		return nil, err
 	}
 	return begun, s.inspectAll(ctx, owned)
+}
+
+// checkOrigins lets a change say only where its own files come from. An origin decides who else may write to a table,
+// and that of a copy also how the table is maintained.
+func checkOrigins(change model.Change) error {
+	unfilled := maps.Clone(change.Origins)
+	for _, file := range change.Add {
+		delete(unfilled, file.Table)
+	}
+	for _, table := range slices.Sorted(maps.Keys(change.Origins)) {
+		if _, lacksFile := unfilled[table]; lacksFile {
+			return model.Refuse(model.Denied, "the change adds no file to table %q, so naming its origin needs the admin right", table)
+		}
+		if tables.IsOriginOfCopy(change.Origins[table]) {
+			return model.Refuse(model.Denied, "marking table %q as the copy of a rollup needs the admin right", table)
+		}
+	}
+	return nil
 }
 
 // screenNow is screen for the node's present state.

@@ -218,3 +218,23 @@ func ingestOne(ctx context.Context, s *service.Service, change model.Change) (mo
 	outcome := s.Ingest(ctx, change)[0]
 	return outcome.Saved, outcome.Err
 }
+
+func TestIngestNamesTheOriginOnlyOfItsOwnFiles(t *testing.T) {
+	log := solo{replica: replica.New()}
+	log.replica.Restore(statetest.Genesis())
+	s := service.New(service.Config{Replica: log.replica, Consensus: log})
+	add := func(table string) []model.File {
+		id := model.NewIDAt(s.Now())
+		return []model.File{{ID: id, Key: table + "/" + id.String(), Table: table, Span: model.Span{Min: 1, Max: 2}, Bytes: 1}}
+	}
+	for name, change := range map[string]model.Change{
+		"no file":   {AsOf: 1, Trims: model.NewIDAt(s.Now()), Origins: map[string]string{"wind": "bucket=mine"}},
+		"another's": {Add: add("sun"), Origins: map[string]string{"wind": "bucket=mine"}},
+		"a copy":    {Add: add("wind"), Origins: map[string]string{"wind": "copied-windows=876000h"}},
+	} {
+		change.ID = model.NewIDAt(s.Now())
+		if err := s.Ingest(t.Context(), change)[0].Err; model.ReasonOf(err) != model.Denied {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}

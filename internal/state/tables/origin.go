@@ -58,6 +58,9 @@ const copiedWindows = "copied-windows="
 // OriginOfCopy returns that of a table which holds a copy of a rollup's windows. Their files do not say how long those are.
 func OriginOfCopy(window time.Duration) string { return copiedWindows + window.String() }
 
+// IsOriginOfCopy reports whether an origin has the form that OriginOfCopy gives.
+func IsOriginOfCopy(origin string) bool { return strings.HasPrefix(origin, copiedWindows) }
+
 // copiedWindow undoes OriginOfCopy. It is zero for any other origin.
 func copiedWindow(origin string) time.Duration {
 	text, isCopy := strings.CutPrefix(origin, copiedWindows)
