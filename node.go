@@ -22,6 +22,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/relay"
 	"github.com/tidewell-grid/keelson/internal/server"
+	"github.com/tidewell-grid/keelson/internal/server/health"
 	"github.com/tidewell-grid/keelson/internal/server/intake"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -125,6 +126,7 @@ func (n *Node) assemble(member node.Config, credentials *identity.Credentials) (
 	if credentials != nil {
 		network.Credentials = credentials
 		member.Certified, member.Revocations = true, credentials.Revocations()
+		member.Expiry = health.ExpiryNotices(credentials, c.Role)
 	}
 	member.Address, member.Network, member.Late = c.Advertise, network, n.budget.ObserveConsensusWait
 	meter := &intake.Meter{}

@@ -74,6 +74,20 @@ func TestATokenInUseIsNamedBeforeItExpires(t *testing.T) {
 	c.try("status", "--token", c.issue("token", "grafana", "--right", "read")).expect(t, 0)
 }
 
+func TestAWriterNamesATokenThatOnlyAReaderIsShown(t *testing.T) {
+	t.Parallel()
+	need.Long(t)
+	c := start(t, local.Config{Writers: 1, Readers: 1, TLS: true})
+	token := c.issue("token", "grafana", "--right", "read", "--table", "wind*", "--valid-for", "3d")
+	c.eventually("the writer's status has the renewal", func(context.Context) error {
+		c.callWith(token, "GET", c.Nodes(model.Reader)[0].URL()+"/query?q=SHOW+MEASUREMENTS", "")
+		if said := fmt.Sprint(c.try("status", "--url", c.leader().URL())); !strings.Contains(said, "keelson issue token grafana --right read --table 'wind*'") {
+			return errors.New(said)
+		}
+		return nil
+	})
+}
+
 func TestStatusWarnsUntilEveryCertificateInUseIsRenewed(t *testing.T) {
 	t.Parallel()
 	need.Long(t)

@@ -3,12 +3,18 @@ package cli
 import (
 	"bytes"
 	"fmt"
+	"net/http"
+	"os/exec"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/server/health"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 func TestAScopeThatIsLikelyASlipGivesNoToken(t *testing.T) {
@@ -43,5 +49,31 @@ func TestAScopeTakesTheEscapesOfLineProtocol(t *testing.T) {
 	scope, err := scopeFlags{Table: []string{`a\,b*`, `c\ `}, Tag: []string{`farm=North Sea`}}.scope()
 	if got := fmt.Sprintf("%q %q", scope.Tables, scope.Tags); err != nil || got != `["a,b*" "c "] map["farm":"North Sea"]` {
 		t.Errorf("got %s, %v", got, err)
+	}
+}
+
+func TestTheAdvisedRenewalKeepsATokensRightsAndScope(t *testing.T) {
+	need.Program(t, "bash")
+	dir := filepath.Join(t.TempDir(), "credentials")
+	if err := identity.Init(dir, nil, time.Hour); err != nil {
+		t.Fatal(err)
+	}
+	old := identity.Holder{Name: "acme", Rights: []model.Right{model.ReadRight, model.IngestRight}, Scope: model.Scope{
+		Tables: []string{"wind*", "a,b "}, Tags: map[string]string{"farm": "North Sea, 'x'=1", "a=b": "$c"}, MaxTables: 3,
+	}}
+	words, err := exec.CommandContext(t.Context(), "bash", "-c", `keelson() { printf '%s\n' "$@"; }; `+health.RenewalCommand(old)).Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	var token bytes.Buffer
+	args := append(strings.Split(strings.TrimSuffix(string(words), "\n"), "\n"), "--authority", filepath.Join(dir, identity.AuthorityDir))
+	Run(t.Context(), args, &Console{Out: &token, Err: &token})
+	node, err := identity.Load(filepath.Join(dir, "reader"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	renewed, err := node.Authenticate(&http.Request{Header: http.Header{"Authorization": {"Token " + token.String()}}})
+	if !reflect.DeepEqual(renewed, old) {
+		t.Errorf("%q gave %+v: %v, %s", args, renewed, err, &token)
 	}
 }

@@ -154,6 +154,7 @@ func Run(ctx context.Context, cfg Config) error {
 	tasks.Go(func() { m.keepCheckpoints(ctx) })
 	tasks.Go(func() { m.keepSweeping(ctx) })
 	tasks.Go(func() { m.keepReporting(ctx) })
+	tasks.Go(func() { m.keepRevoked(ctx) })
 	err := m.until(ctx, 0, func() bool { return false })
 	stop()
 	tasks.Wait()
@@ -186,7 +187,7 @@ func Once(ctx context.Context, cfg Config) (Copy, error) {
 	if err := m.until(ctx, copyPatience, func() bool { return m.covers(target) }); err != nil {
 		return Copy{}, err
 	}
-	return copyOf(m.held.Load().view), nil
+	return copyOf(m.held.Load().view), m.finishRevoked(ctx, copyPatience)
 }
 
 // until goes round the loop until a condition holds. Unless its patience is zero, it gives up once rounds have failed for so long.

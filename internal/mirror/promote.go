@@ -160,6 +160,9 @@ func (p *Promotion) takeTheRest(ctx context.Context, loseTheRest bool) (fenced b
 	if shortfall == nil {
 		shortfall = m.until(ctx, restPatience, func() bool { return m.covers(p.old) || m.chainCovers(p.old) })
 	}
+	if shortfall == nil {
+		shortfall = m.finishRevoked(ctx, restPatience)
+	}
 	if shortfall != nil && (!loseTheRest || p.Name != m.claim.Standby.Name) {
 		return false, shortfall
 	}

@@ -54,6 +54,8 @@ type Config struct {
 	Late func(time.Duration)
 	// Intake, if set, says what the node reports of the points that are sent to it. It must not block.
 	Intake func(now time.Time) roster.Intake
+	// Expiry, if set, gives a learner's roster.Condition its Expiry. It must not block.
+	Expiry func(now time.Time) string
 	// Uptime, if set, is machine.Uptime.
 	Uptime func() (boot string, up time.Duration)
 	// Locate, if set, is machine.Locate.
@@ -130,6 +132,9 @@ func (c Config) withDefaults() Config {
 	}
 	if c.Intake == nil {
 		c.Intake = func(time.Time) roster.Intake { return roster.Intake{} }
+	}
+	if c.Expiry == nil {
+		c.Expiry = func(time.Time) string { return "" }
 	}
 	if c.CPUTime == nil {
 		c.CPUTime = func() time.Duration { return 0 }

@@ -126,6 +126,7 @@ func (n *Node) Run(ctx context.Context, database Database) error {
 	}
 	if n.cfg.Revocations != nil {
 		tasks.start(n.keepRevoked)
+		tasks.start(n.keepRevokedRecord)
 	}
 	err := tasks.wait()
 	n.maintainer.awaitEnd()

@@ -117,7 +117,7 @@ func (r *reader) tickAll(ctx context.Context) (err error) {
 		now := r.cfg.Runtime.Now()
 		r.with(func(c *learner.Core) {
 			c.NoteBacklog(int(r.node.backlog.Load()))
-			c.Refusal = r.cfg.Intake(now).Refusal
+			c.Refusal, c.Expiry = r.cfg.Intake(now).Refusal, r.cfg.Expiry(now)
 			err = c.Tick(r.cfg.Runtime.Now())
 			r.node.status.Store(new(c.Status()))
 			r.cfg.Observer.Ticked(c)

@@ -28,6 +28,8 @@ type Revocations interface {
 	Hear(writer string, id uint64, version int64, names []string)
 	Each(give func(writer string, id uint64, version int64, names []string))
 	Forget(hasLeft func(writer string, id uint64) bool)
+	SetDoubt(bool)
+	InDoubt() bool
 }
 
 // ownList gives versions to the names in a writer's own file. They follow its clock, and pass any that it has heard of,
@@ -94,6 +96,9 @@ func (n *Node) hearRevoked(m proto.Message) bool {
 		return false
 	}
 	n.takeRevoked(keepalive.Revoked.Lists)
+	if n.cfg.Role != model.Writer { // The writers of a new epoch may all be new, so each asks the bucket.
+		n.cfg.Revocations.SetDoubt(false)
+	}
 	return true
 }
 
@@ -113,7 +118,7 @@ type heardRecord struct {
 	Lists []*peerpb.Keepalive_List `json:"lists"`
 }
 
-// loadRevoked must come before the node takes a request. A damaged file stops nothing, since the writers tell its names again.
+// loadRevoked must come before the node takes a request. Without the file, the node is in doubt until the bucket or a writer has told it the names.
 func (n *Node) loadRevoked() {
 	n.heardRevoked = n.cfg.Runtime.NewSignal()
 	var stored heardRecord
@@ -121,10 +126,10 @@ func (n *Node) loadRevoked() {
 	if err == nil {
 		err = bucket.UnmarshalRecord(data, &stored)
 	}
-	if err == nil {
+	if n.cfg.Revocations.SetDoubt(err != nil); err == nil {
 		n.takeRevoked(stored.Lists)
 	} else if !errors.Is(err, fs.ErrNotExist) {
-		n.cfg.Logger.Error("until it reaches a writer, this node knows only the revoked names in its own file", "file", revokedFile, "error", err)
+		n.cfg.Logger.Error("until it reaches the bucket or a writer, this node does not know which names are revoked", "file", revokedFile, "error", err)
 	}
 }
 
@@ -134,7 +139,7 @@ func (n *Node) keepRevoked(ctx context.Context) error {
 	for current, running := false, true; running; {
 		running = n.heardRevoked.WaitUntil(ctx, n.cfg.Runtime.Now().Add(time.Second)) == nil
 		n.cfg.Revocations.Forget(n.hasLeft)
-		if lists := n.revokedLists(); !current || !sameLists(lists, stored) {
+		if lists := n.revokedLists(); !n.cfg.Revocations.InDoubt() && (!current || !sameLists(lists, stored)) {
 			data, _ := bucket.MarshalRecord(heardRecord{lists}) // Strings and numbers cannot fail.
 			stored = lists
 			current = disk.WriteFile(n.dir.files, n.dir.join(revokedFile), bytes.NewReader(data)) == nil
@@ -144,10 +149,10 @@ func (n *Node) keepRevoked(ctx context.Context) error {
 }
 
 // forgetFormerWriters is for a node that joins anew, and hears every list again as it does. After a restore, the roster
-// has no retirement for a writer that does not come back, so nothing else would end its list.
+// has no retirement for a writer that does not come back, so nothing else would end its list. Its names stay in the bucket's.
 func (n *Node) forgetFormerWriters() {
 	if n.cfg.Revocations != nil {
-		n.cfg.Revocations.Forget(func(string, uint64) bool { return true })
+		n.cfg.Revocations.Forget(func(writer string, _ uint64) bool { return writer != bucketsList })
 		n.heardRevoked.Raise()
 	}
 }

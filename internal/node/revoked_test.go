@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/node"
@@ -171,5 +172,58 @@ func TestAWritersListCountsThoughItsClockWasOnceFast(t *testing.T) {
 		c.revocations[name].Hear("w1", c.nodes["w1"].Status().Self.ID, fast, []string{"alice"})
 	}
 	first.pardoned.Store(true)
+	c.awaitNobodyRevoked()
+}
+
+func (c *cluster) awaitRecorded(names ...string) {
+	c.Helper()
+	c.await("the bucket has the revoked names", func() bool {
+		record, _, err := discovery.ReadRevoked(c.Context(), c.bucket)
+		return err == nil && slices.Equal(record.Names(), names)
+	})
+}
+
+func TestANewReaderLearnsTheRevokedNamesFromTheBucket(t *testing.T) {
+	c, _ := newClusterRevokingAlice(t)
+	c.awaitRecorded("alice")
+	c.stopAll()
+	c.bucket.down.Store(true)
+	told := new(identity.Revocations)
+	c.revocations["r2"] = told
+	if c.start("r2", model.Reader); !told.InDoubt() {
+		t.Error("it takes tokens, though it has reached neither the bucket nor a writer")
+	}
+	c.bucket.down.Store(false)
+	c.await("it knows the names", func() bool { return !told.InDoubt() })
+	if !slices.Contains(told.All(), "alice") {
+		t.Error("it takes the name")
+	}
+}
+
+func TestARevocationOutlivesARestoreUntilAFileTakesItBack(t *testing.T) {
+	need.Long(t)
+	c, _ := newClusterRevokingAlice(t)
+	c.save("w1")
+	c.awaitRecorded("alice")
+	c.stopAll()
+	c.restore(nil, 1)
+	file := new(revokingAlice)
+	file.pardoned.Store(true)
+	c.writers, c.revocations["w9"] = 1, file
+	c.start("w9", model.Writer)
+	c.awaitReady()
+	awaitRecord := func(what string, holds func(discovery.Revoked) bool) {
+		c.await(what, func() bool {
+			record, _, _ := discovery.ReadRevoked(t.Context(), c.bucket)
+			return holds(record)
+		})
+	}
+	awaitRecord("the new epoch has the name", func(r discovery.Revoked) bool { return slices.Contains(r.Inherited, "alice") })
+	if !slices.Contains(file.All(), "alice") {
+		t.Fatal("the new writer takes the name")
+	}
+	file.pardoned.Store(false)
+	awaitRecord("the file has the name", func(r discovery.Revoked) bool { return len(r.Inherited) == 0 })
+	file.pardoned.Store(true)
 	c.awaitNobodyRevoked()
 }

@@ -189,6 +189,9 @@ func (a *Authority) expiry(h Holder, validFor time.Duration) (time.Time, error) 
 	if validFor <= 0 {
 		return time.Time{}, fmt.Errorf("a credential must be valid for some time, not %v", validFor)
 	}
+	if owner := strings.ToLower(h.Name); h.Role == "" && (slices.Contains(roles, model.Role(owner)) || owner == AdminDir && !h.May(model.AdminRight)) {
+		return time.Time{}, fmt.Errorf("%q is the name of the %s certificate that keelson init makes, and to revoke one would revoke both: choose another name", h.Name, owner)
+	}
 	return time.Now().Add(min(validFor, time.Until(a.cert.NotAfter))), h.validate()
 }
 

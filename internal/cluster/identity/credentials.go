@@ -3,6 +3,7 @@ package identity
 import (
 	"cmp"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -232,7 +233,10 @@ func (c *Credentials) Authenticate(r *http.Request) (Holder, error) {
 		m.tokens.Store(token, known)
 	}
 	shown := known.(claims)
-	c.noteUse(Expiry{Name: shown.Name, Expires: shown.Expires}, time.Now())
+	c.noteUse(Expiry{Name: shown.Name, Expires: shown.Expires, Claims: shown.body}, time.Now())
+	if c.revocations.InDoubt() {
+		return Holder{}, ErrInDoubt
+	}
 	return m.admit(shown.Holder, shown.Expires)
 }
 
@@ -243,6 +247,14 @@ type Expiry struct {
 	Certificate bool
 	// Role is empty for a client.
 	Role model.Role
+	// Claims is what a token says of its holder, in a form that can be compared.
+	Claims string
+}
+
+// Holder returns that of a token, with its rights and its scope.
+func (e Expiry) Holder() (h Holder) {
+	_ = json.Unmarshal([]byte(e.Claims), &h) // They were read when the token was verified.
+	return h
 }
 
 // inUse returns how lately it must have been shown for its end to matter. A node's links show theirs each second.
@@ -253,9 +265,9 @@ func (e Expiry) inUse() time.Duration {
 	return 15 * time.Minute
 }
 
-// holder is the same for a credential and its renewal.
-func (e Expiry) holder() Expiry {
-	e.Expires = time.Time{}
+// lineage is the same for a credential and its renewal.
+func (e Expiry) lineage() Expiry {
+	e.Expires, e.Claims = time.Time{}, ""
 	return e
 }
 
@@ -275,12 +287,12 @@ func (c *Credentials) Expiring(now time.Time, within time.Duration) (ending []Ex
 	for key, value := range c.used.Range {
 		if token, u := key.(Expiry), value.(use); now.Sub(u.last) > token.inUse() {
 			c.used.Delete(key)
-		} else if uses[token] = u; u.first.After(newest[token.holder()]) {
-			newest[token.holder()] = u.first
+		} else if uses[token] = u; u.first.After(newest[token.lineage()]) {
+			newest[token.lineage()] = u.first
 		}
 	}
 	for token, u := range uses {
-		if token.Expires.Sub(now) < within && !u.last.Before(newest[token.holder()]) {
+		if token.Expires.Sub(now) < within && !u.last.Before(newest[token.lineage()]) {
 			ending = append(ending, token)
 		}
 	}

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -39,6 +40,7 @@ type Revocations struct {
 	byWriter map[string]telling
 	// Each is sorted.
 	own, heard, all sortedNames
+	doubt           atomic.Bool
 }
 
 // telling is the last list that a writer gave, and the member's id that it had then.
@@ -68,6 +70,15 @@ func (r *Revocations) Own() []string { return r.own.get() }
 
 // All is Own with the names that the node has heard.
 func (r *Revocations) All() []string { return r.all.get() }
+
+// SetDoubt says whether the node has yet to learn what others have revoked. Until it has, it takes no token.
+func (r *Revocations) SetDoubt(doubt bool) { r.doubt.Store(doubt) }
+
+// InDoubt returns what SetDoubt has last said.
+func (r *Revocations) InDoubt() bool { return r.doubt.Load() }
+
+// ErrInDoubt turns a token away for now.
+var ErrInDoubt = errors.New("this node is new, and has not yet learned from the bucket or a writer which tokens are revoked")
 
 // Hear replaces a writer's list with one of a higher version, whoever has passed that on.
 func (r *Revocations) Hear(writer string, id uint64, version int64, names []string) {

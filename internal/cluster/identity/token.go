@@ -31,6 +31,8 @@ var tokenEncoding = base64.RawURLEncoding.Strict()
 type claims struct {
 	Holder
 	Expires time.Time `json:"expires"`
+	// body is the JSON that they were read from.
+	body string
 }
 
 // Token returns a bearer token for a client.
@@ -49,7 +51,7 @@ func (a *Authority) token(h Holder, validFor time.Duration) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	body, err := json.Marshal(claims{h, expires.UTC().Truncate(time.Second)})
+	body, err := json.Marshal(claims{Holder: h, Expires: expires.UTC().Truncate(time.Second)})
 	if err != nil {
 		return "", err
 	}
@@ -87,7 +89,7 @@ func verifyToken(token string, authorities []*x509.Certificate) (claims, error) 
 	if err != nil {
 		return claims{}, err
 	}
-	var c claims
+	c := claims{body: string(body)}
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields() // It may be a limit.
 	if err := decoder.Decode(&c); err != nil {

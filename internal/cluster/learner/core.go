@@ -64,8 +64,8 @@ type Config struct {
 // Core is a learner. It has one user at a time.
 type Core struct {
 	Config
-	// Refusal is set directly, and only passed on. It is as in roster.Intake.
-	Refusal string
+	// Refusal and Expiry are set directly, and only passed on. They are as in roster.Condition.
+	Refusal, Expiry string
 
 	now   time.Time
 	awake time.Duration

@@ -90,12 +90,18 @@ func NewCondition(c roster.Condition) *Condition {
 	if c == (roster.Condition{}) {
 		return nil
 	}
-	return &Condition{Bucket: uint32(c.Bucket), Backlog: c.Backlog, BacklogGrows: c.BacklogGrows, Refusal: clip(c.Refusal, maxRefusalBytes)}
+	return &Condition{
+		Bucket: uint32(c.Bucket), Backlog: c.Backlog, BacklogGrows: c.BacklogGrows,
+		Refusal: clip(c.Refusal, maxRefusalBytes), Expiry: clip(c.Expiry, maxExpiryBytes),
+	}
 }
 
 // Model is the inverse of NewCondition.
 func (c *Condition) Model() roster.Condition {
-	return roster.Condition{Bucket: roster.Reach(c.GetBucket()), Backlog: c.GetBacklog(), BacklogGrows: c.GetBacklogGrows(), Refusal: clip(c.GetRefusal(), maxRefusalBytes)}
+	return roster.Condition{
+		Bucket: roster.Reach(c.GetBucket()), Backlog: c.GetBacklog(), BacklogGrows: c.GetBacklogGrows(),
+		Refusal: clip(c.GetRefusal(), maxRefusalBytes), Expiry: clip(c.GetExpiry(), maxExpiryBytes),
+	}
 }
 
 // NewHealth returns the wire form of a writer's health.
@@ -113,6 +119,8 @@ const (
 	maxVersionBytes = 128
 	maxHoldupBytes  = 512
 	maxRefusalBytes = 512
+	// maxExpiryBytes holds the command that renews the largest token. One that was cut would lack some of its scope.
+	maxExpiryBytes = 16 << 10
 )
 
 func clip(text string, limit int) string {

@@ -469,6 +469,7 @@ type Condition struct {
 	Backlog       uint64                 `protobuf:"varint,2,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	BacklogGrows  bool                   `protobuf:"varint,3,opt,name=backlog_grows,json=backlogGrows,proto3" json:"backlog_grows,omitempty"`
 	Refusal       string                 `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Expiry        string                 `protobuf:"bytes,80,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -527,6 +528,13 @@ func (x *Condition) GetBacklogGrows() bool {
 func (x *Condition) GetRefusal() string {
 	if x != nil {
 		return x.Refusal
+	}
+	return ""
+}
+
+func (x *Condition) GetExpiry() string {
+	if x != nil {
+		return x.Expiry
 	}
 	return ""
 }
@@ -881,12 +889,13 @@ const file_keelson_peer_v1_feed_proto_rawDesc = "" +
 	"\aleaving\x18\x04 \x01(\bR\aleaving\x12,\n" +
 	"\x05build\x18\x05 \x01(\v2\x16.keelson.peer.v1.BuildR\x05build\x128\n" +
 	"\tcondition\x18\x06 \x01(\v2\x1a.keelson.peer.v1.ConditionR\tcondition\x12\x12\n" +
-	"\x04zone\x18\x14 \x01(\tR\x04zone\"|\n" +
+	"\x04zone\x18\x14 \x01(\tR\x04zone\"\x94\x01\n" +
 	"\tCondition\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\rR\x06bucket\x12\x18\n" +
 	"\abacklog\x18\x02 \x01(\x04R\abacklog\x12#\n" +
 	"\rbacklog_grows\x18\x03 \x01(\bR\fbacklogGrows\x12\x18\n" +
-	"\arefusal\x18\x04 \x01(\tR\arefusal\"\xb6\x02\n" +
+	"\arefusal\x18\x04 \x01(\tR\arefusal\x12\x16\n" +
+	"\x06expiry\x18P \x01(\tR\x06expiry\"\xb6\x02\n" +
 	"\x04News\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1d\n" +

@@ -31,7 +31,7 @@ var mayCompareLevels = []string{
 	// Where a file or an object is made.
 	"engine/internal/executor/dense.go", "engine/internal/executor/rollup.go",
 	"engine/internal/ingest/flush.go", "engine/internal/ingest/scope_lock.go", "engine/internal/parquetfile/flush.go", "engine/internal/parquetfile/nanoseconds.go",
-	"internal/cluster/voter/founding.go", "internal/cluster/voter/rest.go", "internal/node/records.go", "internal/node/tail.go",
+	"internal/cluster/voter/founding.go", "internal/cluster/voter/rest.go", "internal/node/records.go", "internal/node/revoked_record.go", "internal/node/tail.go",
 	// What is no part of the product.
 	"internal/lab/",
 }

@@ -152,7 +152,7 @@ var writePaths = []string{admit.InfluxWritePath, "/api/v2/write", "/api/v3/write
 // reasonToRefuse has a sender keep its points while its credential is renewed. InfluxDB's client libraries, and Telegraf's
 // output for version 1, drop them after a 401.
 func reasonToRefuse(r *http.Request, failure error) model.Reason {
-	if slices.Contains(writePaths, r.URL.Path) && errors.Is(failure, identity.ErrExpired) {
+	if errors.Is(failure, identity.ErrInDoubt) || slices.Contains(writePaths, r.URL.Path) && errors.Is(failure, identity.ErrExpired) {
 		return model.Unreachable
 	}
 	return model.Unauthenticated

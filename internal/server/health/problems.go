@@ -287,7 +287,8 @@ func (m *Monitor) credentialProblems(now time.Time) (found problems) {
 			expires.UTC().Format(time.RFC3339), m.node.Status().Self.Role)
 	}
 	for _, ending := range m.credentials.Expiring(now, certificateNotice) {
-		found.addExpiry(ending)
+		found.add(badCredentials, "%s", describeExpiry(ending, "this node"))
 	}
+	found.inOthersExpiries(m.node.Status().Fleet)
 	return found
 }

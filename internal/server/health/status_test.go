@@ -133,7 +133,7 @@ func TestAPauseIsNamedAsSoonAsItMakesARollupAboveItLate(t *testing.T) {
 
 func TestAnExpiryOffersTheCommandThatRenews(t *testing.T) {
 	var found problems
-	found.addExpiry(identity.Expiry{Name: "reader", Role: model.Reader, Certificate: true})
+	found.add(badCredentials, "%s", describeExpiry(identity.Expiry{Name: "reader", Role: model.Reader, Certificate: true}, "this node"))
 	if !strings.Contains(found[0].Message, "`keelson issue node reader --out keelson-credentials/reader`") {
 		t.Errorf("it says: %s", found[0].Message)
 	}

@@ -8,6 +8,8 @@ type Condition struct {
 	BacklogGrows bool
 	// Refusal is as in Intake.
 	Refusal string
+	// Expiry warns of a credential that clients show to it, or is empty.
+	Expiry string
 }
 
 // Reach says whether a learner can read the bucket. A learner tests that only when there is cause, so it is mostly Untested.

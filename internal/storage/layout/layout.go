@@ -2,6 +2,7 @@
 //
 //	_keelson/cluster                     the claim: which cluster and epoch own the bucket
 //	_keelson/head                        the newest term that has done maintenance
+//	_keelson/revoked                     the names whose credentials are revoked
 //	_keelson/writers/ID                  a writer's witness
 //	_keelson/ledger/CLUSTER/EPOCH        the ledger
 //	_keelson/checkpoints/...             snapshots of the state; see package checkpoint
@@ -30,6 +31,8 @@ const (
 	ClaimKey = model.OwnPrefix + "cluster"
 	// HeadKey names the one object through which every leader's maintenance passes.
 	HeadKey = model.OwnPrefix + "head"
+	// RevokedKey is written by the leader, once any name has been revoked.
+	RevokedKey = model.OwnPrefix + "revoked"
 	// WitnessPrefix holds the witnesses.
 	WitnessPrefix = model.OwnPrefix + "writers/"
 	// LedgerPrefix holds the ledgers.
