@@ -53,9 +53,9 @@ func (s *survey) countHidden(g *reading.Group, file *model.File, hider *reading.
 		if !hider.Touches(series, model.Span{Min: times[0], Max: times[len(times)-1]}) {
 			continue
 		}
-		deletes := slices.DeleteFunc(slices.Clone(file.PendingDeletes), func(d model.Delete) bool { return !d.Hides(d.Span.Min, series.Tag) })
+		deletes := hider.DeletesOf(series)
 		for _, time := range times {
-			if i := slices.IndexFunc(deletes, func(d model.Delete) bool { return d.Span.Holds(time) }); i >= 0 {
+			if i := slices.IndexFunc(deletes, func(d *model.Delete) bool { return d.Span.Holds(time) }); i >= 0 {
 				s.account.Deleted[deletes[i].Index]++
 			} else if slices.ContainsFunc(file.Expired, func(span model.Span) bool { return span.Holds(time) }) {
 				s.account.Expired++

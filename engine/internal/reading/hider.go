@@ -16,6 +16,8 @@ type Hider struct {
 
 	// everywhere holds the spans that are hidden in all series, apart and in order.
 	everywhere []model.Span
+	// ofAll holds the deletes among those.
+	ofAll []*model.Delete
 	// byTag holds each delete that names a value, and others the rest. Those of byTag from before the index from do not count.
 	byTag  tagIndex
 	from   uint64
@@ -57,7 +59,7 @@ func NewHider(deletes []model.Delete, expired []model.Span) *Hider {
 	for i := range deletes {
 		switch d := &deletes[i]; {
 		case takesAllSeries(d):
-			spans = append(spans, d.Span)
+			spans, h.ofAll = append(spans, d.Span), append(h.ofAll, d)
 		case !h.byTag.add(d):
 			h.others = append(h.others, d)
 		}
@@ -114,6 +116,17 @@ func (h *Hider) Touches(series points.Series, within model.Span) bool {
 		}
 	}
 	return len(overlapping(h.everywhere, within)) > 0 || slices.ContainsFunc(h.others, touches)
+}
+
+// DeletesOf returns those that pick a series, in the order of the log.
+func (h *Hider) DeletesOf(series points.Series) []*model.Delete {
+	deletes := slices.Concat(h.ofAll, h.others)
+	for named, byValue := range h.byTag {
+		deletes = append(deletes, h.counted(byValue[model.HashTag(named.key, series.Tag(named.name))])...)
+	}
+	deletes = slices.DeleteFunc(deletes, func(d *model.Delete) bool { return !d.Hides(d.Span.Min, series.Tag) })
+	slices.SortFunc(deletes, func(a, b *model.Delete) int { return cmp.Compare(a.Index, b.Index) })
+	return deletes
 }
 
 func applies(d *model.Delete, within model.Span, tag func(name string) string) bool {

@@ -66,7 +66,7 @@ func (x *sharedIndex) hiderOf(part sharedPart) *Hider {
 	}
 	x.hiders[part] = h
 	if x.remembered++; h != nil {
-		x.remembered += (len(h.everywhere) + len(h.others)) / 8
+		x.remembered += (len(h.everywhere) + len(h.ofAll) + len(h.others)) / 8
 	}
 	return h
 }
@@ -87,7 +87,7 @@ func (x *sharedIndex) newHider(part sharedPart) *Hider {
 		switch d := &x.deletes[i]; {
 		case !d.Span.Overlaps(part.span):
 		case takesAllSeries(d):
-			spans = append(spans, d.Span)
+			spans, h.ofAll = append(spans, d.Span), append(h.ofAll, d)
 		default:
 			h.others = append(h.others, d)
 		}

@@ -84,7 +84,7 @@ func (s *State) replaceErasure(erasure *logpb.Erasure) {
 }
 
 // amendErasures changes one table's part in those of a list of open erasures that match.
-func amendErasures(list *[]*logpb.Erasure, table string, match func(*logpb.Erasure) bool, amend func(*logpb.Erasure_Part)) {
+func amendErasures(list *[]*logpb.Erasure, table string, match func(*logpb.Erasure) bool, amend func(*logpb.Erasure, *logpb.Erasure_Part)) {
 	*list = slices.Clone(*list)
 	for i, erasure := range *list {
 		if !match(erasure) {
@@ -92,7 +92,7 @@ func amendErasures(list *[]*logpb.Erasure, table string, match func(*logpb.Erasu
 		}
 		if part := garbage.PartOf(erasure, table); part >= 0 {
 			(*list)[i] = proto.CloneOf(erasure)
-			amend((*list)[i].Parts[part])
+			amend((*list)[i], (*list)[i].Parts[part])
 		}
 	}
 }
@@ -149,7 +149,7 @@ func (s *State) noteOvertaken(add []model.File) {
 func (s *State) keepErased(table string, span model.Span, env jobs.Env) {
 	for _, r := range slices.AppendSeq([]*Tier{s.Table(table).Rollup}, s.above(table)) {
 		for _, list := range []*[]*logpb.Erasure{&s.erasures, &s.hiddenErasures} {
-			amendErasures(list, r.Into, func(e *logpb.Erasure) bool { return reachOf(e).Overlaps(span) }, func(part *logpb.Erasure_Part) { part.Kept = true })
+			amendErasures(list, r.Into, func(e *logpb.Erasure) bool { return reachOf(e).Overlaps(span) }, func(_ *logpb.Erasure, part *logpb.Erasure_Part) { part.Kept = true })
 		}
 	}
 	s.finishErasures(table, env)

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -133,9 +134,7 @@ func (s *State) landDelete(job *logpb.Job, result *logpb.JobResult, env jobs.Env
 	if result.Foreign != nil {
 		passes = append(slices.Clip(passes), &logpb.JobResult_Pass{Delete: job.Cause, Foreign: *result.Foreign})
 	}
-	for _, pass := range passes {
-		s.endPass(job, pass, result.ReadIndex, env)
-	}
+	s.endPasses(job, passes, result.ReadIndex, env)
 	s.forgetRewrites(job.Table, env)
 	s.tidy(job.Table, env)
 	return nil
@@ -192,40 +191,47 @@ func (s *State) countRemoved(table string, result *logpb.JobResult, dropped, rew
 	}
 }
 
-// endPass takes the leader's finding that the deletes of one index, as there may be several revisions,
+// endPasses takes the leader's findings that the deletes of some indexes, as there may be several revisions of one,
 // touched no more files in the state that it read. The first pass that stands is a delete's one run. If no
-// file is left, the delete is retired.
-func (s *State) endPass(job *logpb.Job, pass *logpb.JobResult_Pass, read uint64, env jobs.Env) {
+// file is left, the delete is retired. One result may end thousands, so each list is copied only once.
+func (s *State) endPasses(job *logpb.Job, passes []*logpb.JobResult_Pass, read uint64, env jobs.Env) {
 	t := s.Table(job.Table)
-	for i := t.placeAfter(pass.GetDelete()) - 1; i >= 0 && t.Deletes[i].Index == pass.GetDelete(); i-- {
-		d := t.Deletes[i]
-		if FinalIndex(d.Record) > read || pass.GetForeign() == 0 && s.stillNeeded(job.Table, &d, read, env) {
-			continue
+	deletes, retired, accounts := slices.Clone(t.Deletes), map[*logpb.RowDelete]bool{}, map[uint64]*logpb.RowDelete{}
+	landed := sync.OnceValue(func() []model.File { return slices.Collect(env.Catalog.AddedAfter(job.Table, read)) })
+	changed := false
+	for _, pass := range passes {
+		for i := t.placeAfter(pass.GetDelete()) - 1; i >= 0 && deletes[i].Index == pass.GetDelete(); i-- {
+			d := &deletes[i]
+			if retired[d.Record] || FinalIndex(d.Record) > read || pass.GetForeign() == 0 && s.stillNeeded(job.Table, d, landed()) {
+				continue
+			}
+			d.Record, changed = proto.CloneOf(d.Record), true
+			if record := d.Record; record.Foreign == 0 && !record.Revision {
+				s.jobs.RecordRun(job, env, &logpb.Run{MinTime: d.Span.Min, MaxTime: d.Span.Max, InputIndex: d.Index, Files: record.Files, Bytes: record.Bytes, Rows: record.Rows})
+			}
+			d.Record.Foreign = pass.GetForeign()
+			if retired[d.Record] = d.Record.Foreign == 0; retired[d.Record] && !d.Record.Revision {
+				accounts[d.Index] = d.Record
+			}
 		}
-		record := proto.CloneOf(d.Record)
-		if record.Foreign == 0 && !record.Revision {
-			s.jobs.RecordRun(job, env, &logpb.Run{MinTime: d.Span.Min, MaxTime: d.Span.Max, InputIndex: d.Index, Files: record.Files, Bytes: record.Bytes, Rows: record.Rows})
-		}
-		t = s.edit(job.Table)
-		t.Deletes = slices.Clone(t.Deletes)
-		if record.Foreign = pass.GetForeign(); record.Foreign > 0 {
-			t.Deletes[i].Record = record
-			continue
-		}
-		t.setDeletes(slices.Delete(t.Deletes, i, i+1))
-		if !record.Revision {
-			amendErasures(&s.erasures, job.Table, func(e *logpb.Erasure) bool { return e.Delete.Index == d.Index }, func(part *logpb.Erasure_Part) {
-				part.Rows, part.Files, part.Bytes = record.Rows, record.Files, record.Bytes
-			})
-		}
+	}
+	if changed {
+		s.edit(job.Table).setDeletes(slices.DeleteFunc(deletes, func(d PendingDelete) bool { return retired[d.Record] }))
+	}
+	if len(accounts) > 0 {
+		isRetired := func(e *logpb.Erasure) bool { return accounts[e.Delete.Index] != nil }
+		amendErasures(&s.erasures, job.Table, isRetired, func(e *logpb.Erasure, part *logpb.Erasure_Part) {
+			account := accounts[e.Delete.Index]
+			part.Rows, part.Files, part.Bytes = account.Rows, account.Files, account.Bytes
+		})
 	}
 }
 
-// stillNeeded reports whether a job that read before a delete has landed a file since the leader looked,
+// stillNeeded reports whether a job that read before a delete has landed one of some files since the leader looked,
 // or may yet. Only a rollup may yet: the inputs of a rewrite are gone by now, or hold no such row.
-func (s *State) stillNeeded(table string, d *PendingDelete, read uint64, env jobs.Env) bool {
-	for file := range env.Catalog.AddedAfter(table, read) {
-		if d.Touches(&file) {
+func (s *State) stillNeeded(table string, d *PendingDelete, landed []model.File) bool {
+	for i := range landed {
+		if d.Touches(&landed[i]) {
 			return true
 		}
 	}
