@@ -8,6 +8,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // The values of a delete's tags may name a person. Once no object holds its rows, the state keeps only their hashes. Those
@@ -18,26 +19,59 @@ import (
 func (v *View) ToHash(settings roster.Settings, clock jobs.Clock) *logpb.JobsCommand_HashTags {
 	command := &logpb.JobsCommand_HashTags{}
 	var erased []*logpb.Erasure
+	hashes := map[string]map[string]bool{}
 	for erasure := range v.Erased() {
 		key := erasures.TagKey(erasure.Delete)
 		command.Key = cmp.Or(command.Key, key)
 		if key == "" && len(erasure.Delete.Tags) > 0 && v.hasNoObjects(erasure, settings, clock) {
 			erased = append(erased, erasure)
 		}
-	}
-	if len(erased) == 0 {
-		return nil
-	}
-	kept := v.KeptFor(erased, 1)
-	for _, erasure := range slices.Backward(erased) {
-		if _, waits := kept[erasure]; !waits && len(command.Indexes) < jobs.MaxFiles {
-			command.Indexes = append(command.Indexes, erasure.Delete.Index)
+		if key == "" {
+			continue
+		}
+		if hashes[key] == nil {
+			hashes[key] = map[string]bool{}
+		}
+		for _, tag := range erasure.Delete.Tags {
+			hashes[key][tag.Value] = true
 		}
 	}
+	if len(erased) > 0 {
+		kept := v.KeptFor(erased, 1)
+		for _, erasure := range slices.Backward(erased) {
+			if _, waits := kept[erasure]; !waits {
+				command.Indexes = append(command.Indexes, erasure.Delete.Index)
+			}
+		}
+	}
+	command.Indexes = append(command.Indexes, v.undoneNaming(hashes)...)
 	if len(command.Indexes) == 0 {
 		return nil
 	}
+	command.Indexes = command.Indexes[:min(len(command.Indexes), jobs.MaxFiles)]
 	return command
+}
+
+// undoneNaming takes the hashes of erased values, by their keys. It returns the deletes of the history that were undone, and
+// still show one of those. No such delete is ever erased itself.
+func (v *View) undoneNaming(hashes map[string]map[string]bool) (indexes []uint64) {
+	if len(hashes) == 0 || v.lastSwitch == 0 { // Nothing has been erased, or nothing undone.
+		return nil
+	}
+	isErased := func(tag *logpb.RowDelete_Tag) bool {
+		for key, values := range hashes {
+			if tag.Key == "" && values[model.HashTag(key, tag.Value)] {
+				return true
+			}
+		}
+		return false
+	}
+	for order, undoneAt := range v.History() {
+		if undoneAt != 0 && slices.ContainsFunc(order.GetDelete().GetTags(), isErased) {
+			indexes = append(indexes, order.Index)
+		}
+	}
+	return indexes
 }
 
 // hasNoObjects reports whether a finished delete is erased, unless a kept original holds its rows. One that may have spared a
