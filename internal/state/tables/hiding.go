@@ -188,7 +188,7 @@ func (h *hiding) CheckStillHidden(named *model.File) error {
 type Hidden struct {
 	Table  string
 	Delete *model.Delete
-	// Output is a file that a job added, with the deletes and expiries that came after the job read.
+	// Output is a file that was added, with its veil and the deletes and expiries that came after it was made.
 	Output *model.File
 	Span   model.Span
 	// Untold stands for an Output that came after maxToldBytes of others, or for all that the switch of an undo changed.
@@ -246,7 +246,7 @@ func (s *State) noteDelete(table string, d *PendingDelete) {
 
 func (s *State) noteOutputs(outputs []model.File) {
 	for _, f := range outputs {
-		if f.AsOf != 0 {
+		if f.AsOf != 0 || s.Table(f.Table).Veils(f.Span) { // A veil is over every file, however new.
 			s.hidden = append(s.hidden, Hidden{Table: f.Table, Output: new(f), Span: f.Span})
 		}
 	}
