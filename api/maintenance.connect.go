@@ -82,6 +82,9 @@ const (
 	// MaintenanceServiceClearPolicyProcedure is the fully-qualified name of the MaintenanceService's
 	// ClearPolicy RPC.
 	MaintenanceServiceClearPolicyProcedure = "/keelson.v1.MaintenanceService/ClearPolicy"
+	// MaintenanceServiceEditPatternsProcedure is the fully-qualified name of the MaintenanceService's
+	// EditPatterns RPC.
+	MaintenanceServiceEditPatternsProcedure = "/keelson.v1.MaintenanceService/EditPatterns"
 	// MaintenanceServicePausePolicyProcedure is the fully-qualified name of the MaintenanceService's
 	// PausePolicy RPC.
 	MaintenanceServicePausePolicyProcedure = "/keelson.v1.MaintenanceService/PausePolicy"
@@ -148,6 +151,8 @@ type MaintenanceServiceClient interface {
 	// ListPolicies lists the policies and says how late each is, even with no leader.
 	ListPolicies(context.Context, *connect.Request[ListPoliciesRequest]) (*connect.Response[ListPoliciesResponse], error)
 	ClearPolicy(context.Context, *connect.Request[PolicyRequest]) (*connect.Response[OrderResponse], error)
+	// EditPatterns makes several changes to patterns as one order, so that no table begins between them.
+	EditPatterns(context.Context, *connect.Request[EditPatternsRequest]) (*connect.Response[OrderResponse], error)
 	// PausePolicy stops a policy's jobs, open ones too. Due work piles up until it is resumed.
 	PausePolicy(context.Context, *connect.Request[PolicyRequest]) (*connect.Response[OrderResponse], error)
 	ResumePolicy(context.Context, *connect.Request[PolicyRequest]) (*connect.Response[OrderResponse], error)
@@ -277,6 +282,12 @@ func NewMaintenanceServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(maintenanceServiceMethods.ByName("ClearPolicy")),
 			connect.WithClientOptions(opts...),
 		),
+		editPatterns: connect.NewClient[EditPatternsRequest, OrderResponse](
+			httpClient,
+			baseURL+MaintenanceServiceEditPatternsProcedure,
+			connect.WithSchema(maintenanceServiceMethods.ByName("EditPatterns")),
+			connect.WithClientOptions(opts...),
+		),
 		pausePolicy: connect.NewClient[PolicyRequest, OrderResponse](
 			httpClient,
 			baseURL+MaintenanceServicePausePolicyProcedure,
@@ -347,6 +358,7 @@ type maintenanceServiceClient struct {
 	listRuns        *connect.Client[ListRunsRequest, ListRunsResponse]
 	listPolicies    *connect.Client[ListPoliciesRequest, ListPoliciesResponse]
 	clearPolicy     *connect.Client[PolicyRequest, OrderResponse]
+	editPatterns    *connect.Client[EditPatternsRequest, OrderResponse]
 	pausePolicy     *connect.Client[PolicyRequest, OrderResponse]
 	resumePolicy    *connect.Client[PolicyRequest, OrderResponse]
 	listJobs        *connect.Client[ListJobsRequest, ListJobsResponse]
@@ -442,6 +454,11 @@ func (c *maintenanceServiceClient) ClearPolicy(ctx context.Context, req *connect
 	return c.clearPolicy.CallUnary(ctx, req)
 }
 
+// EditPatterns calls keelson.v1.MaintenanceService.EditPatterns.
+func (c *maintenanceServiceClient) EditPatterns(ctx context.Context, req *connect.Request[EditPatternsRequest]) (*connect.Response[OrderResponse], error) {
+	return c.editPatterns.CallUnary(ctx, req)
+}
+
 // PausePolicy calls keelson.v1.MaintenanceService.PausePolicy.
 func (c *maintenanceServiceClient) PausePolicy(ctx context.Context, req *connect.Request[PolicyRequest]) (*connect.Response[OrderResponse], error) {
 	return c.pausePolicy.CallUnary(ctx, req)
@@ -522,6 +539,8 @@ type MaintenanceServiceHandler interface {
 	// ListPolicies lists the policies and says how late each is, even with no leader.
 	ListPolicies(context.Context, *connect.Request[ListPoliciesRequest]) (*connect.Response[ListPoliciesResponse], error)
 	ClearPolicy(context.Context, *connect.Request[PolicyRequest]) (*connect.Response[OrderResponse], error)
+	// EditPatterns makes several changes to patterns as one order, so that no table begins between them.
+	EditPatterns(context.Context, *connect.Request[EditPatternsRequest]) (*connect.Response[OrderResponse], error)
 	// PausePolicy stops a policy's jobs, open ones too. Due work piles up until it is resumed.
 	PausePolicy(context.Context, *connect.Request[PolicyRequest]) (*connect.Response[OrderResponse], error)
 	ResumePolicy(context.Context, *connect.Request[PolicyRequest]) (*connect.Response[OrderResponse], error)
@@ -647,6 +666,12 @@ func NewMaintenanceServiceHandler(svc MaintenanceServiceHandler, opts ...connect
 		connect.WithSchema(maintenanceServiceMethods.ByName("ClearPolicy")),
 		connect.WithHandlerOptions(opts...),
 	)
+	maintenanceServiceEditPatternsHandler := connect.NewUnaryHandler(
+		MaintenanceServiceEditPatternsProcedure,
+		svc.EditPatterns,
+		connect.WithSchema(maintenanceServiceMethods.ByName("EditPatterns")),
+		connect.WithHandlerOptions(opts...),
+	)
 	maintenanceServicePausePolicyHandler := connect.NewUnaryHandler(
 		MaintenanceServicePausePolicyProcedure,
 		svc.PausePolicy,
@@ -731,6 +756,8 @@ func NewMaintenanceServiceHandler(svc MaintenanceServiceHandler, opts ...connect
 			maintenanceServiceListPoliciesHandler.ServeHTTP(w, r)
 		case MaintenanceServiceClearPolicyProcedure:
 			maintenanceServiceClearPolicyHandler.ServeHTTP(w, r)
+		case MaintenanceServiceEditPatternsProcedure:
+			maintenanceServiceEditPatternsHandler.ServeHTTP(w, r)
 		case MaintenanceServicePausePolicyProcedure:
 			maintenanceServicePausePolicyHandler.ServeHTTP(w, r)
 		case MaintenanceServiceResumePolicyProcedure:
@@ -822,6 +849,10 @@ func (UnimplementedMaintenanceServiceHandler) ListPolicies(context.Context, *con
 
 func (UnimplementedMaintenanceServiceHandler) ClearPolicy(context.Context, *connect.Request[PolicyRequest]) (*connect.Response[OrderResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.ClearPolicy is not implemented"))
+}
+
+func (UnimplementedMaintenanceServiceHandler) EditPatterns(context.Context, *connect.Request[EditPatternsRequest]) (*connect.Response[OrderResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.EditPatterns is not implemented"))
 }
 
 func (UnimplementedMaintenanceServiceHandler) PausePolicy(context.Context, *connect.Request[PolicyRequest]) (*connect.Response[OrderResponse], error) {

@@ -694,6 +694,68 @@ func (x *GetReadableResponse) GetKeepsTags() bool {
 	return false
 }
 
+type EditPatternsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// They are made in order, and all or none. Their own id, dry_run and erase do not count.
+	Edits []*EditPatternsRequest_Edit `protobuf:"bytes,2,rep,name=edits,proto3" json:"edits,omitempty"`
+	// Makes the order final at once, so that it cannot be undone.
+	Erase         bool `protobuf:"varint,3,opt,name=erase,proto3" json:"erase,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EditPatternsRequest) Reset() {
+	*x = EditPatternsRequest{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EditPatternsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EditPatternsRequest) ProtoMessage() {}
+
+func (x *EditPatternsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EditPatternsRequest.ProtoReflect.Descriptor instead.
+func (*EditPatternsRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *EditPatternsRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *EditPatternsRequest) GetEdits() []*EditPatternsRequest_Edit {
+	if x != nil {
+		return x.Edits
+	}
+	return nil
+}
+
+func (x *EditPatternsRequest) GetErase() bool {
+	if x != nil {
+		return x.Erase
+	}
+	return false
+}
+
 type SetStripeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -705,7 +767,7 @@ type SetStripeRequest struct {
 
 func (x *SetStripeRequest) Reset() {
 	*x = SetStripeRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[9]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +779,7 @@ func (x *SetStripeRequest) String() string {
 func (*SetStripeRequest) ProtoMessage() {}
 
 func (x *SetStripeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[9]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +792,7 @@ func (x *SetStripeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStripeRequest.ProtoReflect.Descriptor instead.
 func (*SetStripeRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{9}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetStripeRequest) GetId() string {
@@ -766,7 +828,7 @@ type TrustCompactorsRequest struct {
 
 func (x *TrustCompactorsRequest) Reset() {
 	*x = TrustCompactorsRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[10]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +840,7 @@ func (x *TrustCompactorsRequest) String() string {
 func (*TrustCompactorsRequest) ProtoMessage() {}
 
 func (x *TrustCompactorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[10]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +853,7 @@ func (x *TrustCompactorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustCompactorsRequest.ProtoReflect.Descriptor instead.
 func (*TrustCompactorsRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{10}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TrustCompactorsRequest) GetId() string {
@@ -839,7 +901,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[11]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +913,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[11]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +926,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{11}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DeleteRequest) GetId() string {
@@ -954,7 +1016,7 @@ type DeleteResponse struct {
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[12]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1028,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[12]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1041,7 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{12}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeleteResponse) GetIndex() uint64 {
@@ -1031,7 +1093,7 @@ type ListDeletesRequest struct {
 
 func (x *ListDeletesRequest) Reset() {
 	*x = ListDeletesRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[13]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1105,7 @@ func (x *ListDeletesRequest) String() string {
 func (*ListDeletesRequest) ProtoMessage() {}
 
 func (x *ListDeletesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[13]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1118,7 @@ func (x *ListDeletesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletesRequest.ProtoReflect.Descriptor instead.
 func (*ListDeletesRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{13}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListDeletesRequest) GetTable() string {
@@ -1096,7 +1158,7 @@ type ListDeletesResponse struct {
 
 func (x *ListDeletesResponse) Reset() {
 	*x = ListDeletesResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[14]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1170,7 @@ func (x *ListDeletesResponse) String() string {
 func (*ListDeletesResponse) ProtoMessage() {}
 
 func (x *ListDeletesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[14]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1183,7 @@ func (x *ListDeletesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletesResponse.ProtoReflect.Descriptor instead.
 func (*ListDeletesResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{14}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListDeletesResponse) GetDeletes() []*Deletion {
@@ -1196,7 +1258,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[15]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1270,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[15]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1283,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{15}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Deletion) GetIndex() uint64 {
@@ -1338,7 +1400,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[16]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1412,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[16]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1425,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{16}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Removal) GetTable() string {
@@ -1418,7 +1480,7 @@ type ReopenRequest struct {
 
 func (x *ReopenRequest) Reset() {
 	*x = ReopenRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[17]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1492,7 @@ func (x *ReopenRequest) String() string {
 func (*ReopenRequest) ProtoMessage() {}
 
 func (x *ReopenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[17]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1505,7 @@ func (x *ReopenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenRequest.ProtoReflect.Descriptor instead.
 func (*ReopenRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{17}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReopenRequest) GetId() string {
@@ -1500,7 +1562,7 @@ type ReopenResponse struct {
 
 func (x *ReopenResponse) Reset() {
 	*x = ReopenResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[18]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1574,7 @@ func (x *ReopenResponse) String() string {
 func (*ReopenResponse) ProtoMessage() {}
 
 func (x *ReopenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[18]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1587,7 @@ func (x *ReopenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenResponse.ProtoReflect.Descriptor instead.
 func (*ReopenResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{18}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReopenResponse) GetIndex() uint64 {
@@ -1561,7 +1623,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1635,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1648,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{19}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VouchRequest) GetId() string {
@@ -1628,7 +1690,7 @@ type DeclareWindowRequest struct {
 
 func (x *DeclareWindowRequest) Reset() {
 	*x = DeclareWindowRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1702,7 @@ func (x *DeclareWindowRequest) String() string {
 func (*DeclareWindowRequest) ProtoMessage() {}
 
 func (x *DeclareWindowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1715,7 @@ func (x *DeclareWindowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareWindowRequest.ProtoReflect.Descriptor instead.
 func (*DeclareWindowRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{20}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DeclareWindowRequest) GetId() string {
@@ -1690,7 +1752,7 @@ type DropLostFileRequest struct {
 
 func (x *DropLostFileRequest) Reset() {
 	*x = DropLostFileRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1764,7 @@ func (x *DropLostFileRequest) String() string {
 func (*DropLostFileRequest) ProtoMessage() {}
 
 func (x *DropLostFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1777,7 @@ func (x *DropLostFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropLostFileRequest.ProtoReflect.Descriptor instead.
 func (*DropLostFileRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{21}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DropLostFileRequest) GetId() string {
@@ -1753,7 +1815,7 @@ type DropTableRequest struct {
 
 func (x *DropTableRequest) Reset() {
 	*x = DropTableRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1827,7 @@ func (x *DropTableRequest) String() string {
 func (*DropTableRequest) ProtoMessage() {}
 
 func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1840,7 @@ func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTableRequest.ProtoReflect.Descriptor instead.
 func (*DropTableRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{22}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DropTableRequest) GetId() string {
@@ -1820,7 +1882,7 @@ type DropTableResponse struct {
 
 func (x *DropTableResponse) Reset() {
 	*x = DropTableResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +1894,7 @@ func (x *DropTableResponse) String() string {
 func (*DropTableResponse) ProtoMessage() {}
 
 func (x *DropTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +1907,7 @@ func (x *DropTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTableResponse.ProtoReflect.Descriptor instead.
 func (*DropTableResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{23}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DropTableResponse) GetIndex() uint64 {
@@ -1873,7 +1935,7 @@ type EraseRequest struct {
 
 func (x *EraseRequest) Reset() {
 	*x = EraseRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +1947,7 @@ func (x *EraseRequest) String() string {
 func (*EraseRequest) ProtoMessage() {}
 
 func (x *EraseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +1960,7 @@ func (x *EraseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseRequest.ProtoReflect.Descriptor instead.
 func (*EraseRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{24}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *EraseRequest) GetId() string {
@@ -1928,7 +1990,7 @@ type UndoRequest struct {
 
 func (x *UndoRequest) Reset() {
 	*x = UndoRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[25]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2002,7 @@ func (x *UndoRequest) String() string {
 func (*UndoRequest) ProtoMessage() {}
 
 func (x *UndoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[25]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2015,7 @@ func (x *UndoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoRequest.ProtoReflect.Descriptor instead.
 func (*UndoRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{25}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *UndoRequest) GetId() string {
@@ -1990,7 +2052,7 @@ type UndoResponse struct {
 
 func (x *UndoResponse) Reset() {
 	*x = UndoResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[26]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +2064,7 @@ func (x *UndoResponse) String() string {
 func (*UndoResponse) ProtoMessage() {}
 
 func (x *UndoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[26]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +2077,7 @@ func (x *UndoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoResponse.ProtoReflect.Descriptor instead.
 func (*UndoResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{26}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *UndoResponse) GetIndex() uint64 {
@@ -2055,7 +2117,7 @@ type UndoneTable struct {
 
 func (x *UndoneTable) Reset() {
 	*x = UndoneTable{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[27]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2129,7 @@ func (x *UndoneTable) String() string {
 func (*UndoneTable) ProtoMessage() {}
 
 func (x *UndoneTable) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[27]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2142,7 @@ func (x *UndoneTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoneTable.ProtoReflect.Descriptor instead.
 func (*UndoneTable) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{27}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *UndoneTable) GetTable() string {
@@ -2123,7 +2185,7 @@ type FileTotal struct {
 
 func (x *FileTotal) Reset() {
 	*x = FileTotal{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[28]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2197,7 @@ func (x *FileTotal) String() string {
 func (*FileTotal) ProtoMessage() {}
 
 func (x *FileTotal) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[28]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2210,7 @@ func (x *FileTotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileTotal.ProtoReflect.Descriptor instead.
 func (*FileTotal) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{28}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FileTotal) GetFiles() uint64 {
@@ -2205,7 +2267,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[29]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2279,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[29]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2292,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{29}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Run) GetKind() string {
@@ -2351,7 +2413,7 @@ type ListRunsRequest struct {
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[30]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2425,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[30]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2376,7 +2438,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{30}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListRunsRequest) GetTable() string {
@@ -2412,7 +2474,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[31]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2486,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[31]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2499,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{31}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListRunsResponse) GetRuns() []*Run {
@@ -2499,7 +2561,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[32]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2511,7 +2573,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[32]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2524,7 +2586,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{32}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Policy) GetKind() string {
@@ -2664,7 +2726,7 @@ type Stripe struct {
 
 func (x *Stripe) Reset() {
 	*x = Stripe{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[33]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2676,7 +2738,7 @@ func (x *Stripe) String() string {
 func (*Stripe) ProtoMessage() {}
 
 func (x *Stripe) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[33]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2689,7 +2751,7 @@ func (x *Stripe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stripe.ProtoReflect.Descriptor instead.
 func (*Stripe) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{33}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Stripe) GetTable() string {
@@ -2715,7 +2777,7 @@ type ListPoliciesRequest struct {
 
 func (x *ListPoliciesRequest) Reset() {
 	*x = ListPoliciesRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[34]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2789,7 @@ func (x *ListPoliciesRequest) String() string {
 func (*ListPoliciesRequest) ProtoMessage() {}
 
 func (x *ListPoliciesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[34]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2802,7 @@ func (x *ListPoliciesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoliciesRequest.ProtoReflect.Descriptor instead.
 func (*ListPoliciesRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{34}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListPoliciesRequest) GetTable() string {
@@ -2765,7 +2827,7 @@ type ListPoliciesResponse struct {
 
 func (x *ListPoliciesResponse) Reset() {
 	*x = ListPoliciesResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[35]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +2839,7 @@ func (x *ListPoliciesResponse) String() string {
 func (*ListPoliciesResponse) ProtoMessage() {}
 
 func (x *ListPoliciesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[35]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +2852,7 @@ func (x *ListPoliciesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoliciesResponse.ProtoReflect.Descriptor instead.
 func (*ListPoliciesResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{35}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListPoliciesResponse) GetPolicies() []*Policy {
@@ -2845,7 +2907,7 @@ type PolicyRequest struct {
 
 func (x *PolicyRequest) Reset() {
 	*x = PolicyRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[36]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2857,7 +2919,7 @@ func (x *PolicyRequest) String() string {
 func (*PolicyRequest) ProtoMessage() {}
 
 func (x *PolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[36]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2870,7 +2932,7 @@ func (x *PolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyRequest.ProtoReflect.Descriptor instead.
 func (*PolicyRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{36}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PolicyRequest) GetId() string {
@@ -2924,7 +2986,7 @@ type OrderResponse struct {
 
 func (x *OrderResponse) Reset() {
 	*x = OrderResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[37]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +2998,7 @@ func (x *OrderResponse) String() string {
 func (*OrderResponse) ProtoMessage() {}
 
 func (x *OrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[37]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2949,7 +3011,7 @@ func (x *OrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderResponse.ProtoReflect.Descriptor instead.
 func (*OrderResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{37}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *OrderResponse) GetIndex() uint64 {
@@ -2987,7 +3049,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[38]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2999,7 +3061,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[38]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3012,7 +3074,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{38}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Job) GetId() string {
@@ -3122,7 +3184,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[39]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3134,7 +3196,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[39]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3147,7 +3209,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{39}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListJobsRequest) GetTable() string {
@@ -3175,7 +3237,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[40]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3187,7 +3249,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[40]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3200,7 +3262,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{40}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -3263,7 +3325,7 @@ type RetryJobRequest struct {
 
 func (x *RetryJobRequest) Reset() {
 	*x = RetryJobRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[41]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3275,7 +3337,7 @@ func (x *RetryJobRequest) String() string {
 func (*RetryJobRequest) ProtoMessage() {}
 
 func (x *RetryJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[41]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3288,7 +3350,7 @@ func (x *RetryJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryJobRequest.ProtoReflect.Descriptor instead.
 func (*RetryJobRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{41}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RetryJobRequest) GetId() string {
@@ -3314,7 +3376,7 @@ type SweepRequest struct {
 
 func (x *SweepRequest) Reset() {
 	*x = SweepRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[42]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3326,7 +3388,7 @@ func (x *SweepRequest) String() string {
 func (*SweepRequest) ProtoMessage() {}
 
 func (x *SweepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[42]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3339,7 +3401,7 @@ func (x *SweepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepRequest.ProtoReflect.Descriptor instead.
 func (*SweepRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{42}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SweepRequest) GetId() string {
@@ -3360,7 +3422,7 @@ type ConfirmClockRequest struct {
 
 func (x *ConfirmClockRequest) Reset() {
 	*x = ConfirmClockRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[43]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3372,7 +3434,7 @@ func (x *ConfirmClockRequest) String() string {
 func (*ConfirmClockRequest) ProtoMessage() {}
 
 func (x *ConfirmClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[43]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3385,7 +3447,7 @@ func (x *ConfirmClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmClockRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmClockRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{43}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ConfirmClockRequest) GetId() string {
@@ -3423,7 +3485,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[44]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3435,7 +3497,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[44]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3448,7 +3510,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{44}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Order) GetIndex() uint64 {
@@ -3518,7 +3580,7 @@ type ListOrdersRequest struct {
 
 func (x *ListOrdersRequest) Reset() {
 	*x = ListOrdersRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[45]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3530,7 +3592,7 @@ func (x *ListOrdersRequest) String() string {
 func (*ListOrdersRequest) ProtoMessage() {}
 
 func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[45]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3543,7 +3605,7 @@ func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
 func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{45}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListOrdersRequest) GetTable() string {
@@ -3570,7 +3632,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[46]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3582,7 +3644,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[46]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3595,7 +3657,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{46}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListOrdersResponse) GetOrders() []*Order {
@@ -3611,6 +3673,104 @@ func (x *ListOrdersResponse) GetRead() *Read {
 	}
 	return nil
 }
+
+type EditPatternsRequest_Edit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Change:
+	//
+	//	*EditPatternsRequest_Edit_Retention
+	//	*EditPatternsRequest_Edit_Rollup
+	//	*EditPatternsRequest_Edit_Clear
+	Change        isEditPatternsRequest_Edit_Change `protobuf_oneof:"change"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EditPatternsRequest_Edit) Reset() {
+	*x = EditPatternsRequest_Edit{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EditPatternsRequest_Edit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EditPatternsRequest_Edit) ProtoMessage() {}
+
+func (x *EditPatternsRequest_Edit) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EditPatternsRequest_Edit.ProtoReflect.Descriptor instead.
+func (*EditPatternsRequest_Edit) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{9, 0}
+}
+
+func (x *EditPatternsRequest_Edit) GetChange() isEditPatternsRequest_Edit_Change {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *EditPatternsRequest_Edit) GetRetention() *SetRetentionRequest {
+	if x != nil {
+		if x, ok := x.Change.(*EditPatternsRequest_Edit_Retention); ok {
+			return x.Retention
+		}
+	}
+	return nil
+}
+
+func (x *EditPatternsRequest_Edit) GetRollup() *SetRollupRequest {
+	if x != nil {
+		if x, ok := x.Change.(*EditPatternsRequest_Edit_Rollup); ok {
+			return x.Rollup
+		}
+	}
+	return nil
+}
+
+func (x *EditPatternsRequest_Edit) GetClear() *PolicyRequest {
+	if x != nil {
+		if x, ok := x.Change.(*EditPatternsRequest_Edit_Clear); ok {
+			return x.Clear
+		}
+	}
+	return nil
+}
+
+type isEditPatternsRequest_Edit_Change interface {
+	isEditPatternsRequest_Edit_Change()
+}
+
+type EditPatternsRequest_Edit_Retention struct {
+	Retention *SetRetentionRequest `protobuf:"bytes,1,opt,name=retention,proto3,oneof"`
+}
+
+type EditPatternsRequest_Edit_Rollup struct {
+	Rollup *SetRollupRequest `protobuf:"bytes,2,opt,name=rollup,proto3,oneof"`
+}
+
+type EditPatternsRequest_Edit_Clear struct {
+	Clear *PolicyRequest `protobuf:"bytes,3,opt,name=clear,proto3,oneof"`
+}
+
+func (*EditPatternsRequest_Edit_Retention) isEditPatternsRequest_Edit_Change() {}
+
+func (*EditPatternsRequest_Edit_Rollup) isEditPatternsRequest_Edit_Change() {}
+
+func (*EditPatternsRequest_Edit_Clear) isEditPatternsRequest_Edit_Change() {}
 
 var File_keelson_v1_maintenance_proto protoreflect.FileDescriptor
 
@@ -3675,7 +3835,16 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\breadable\x18\x01 \x01(\bR\breadable\x12\"\n" +
 	"\n" +
 	"keeps_tags\x18\x02 \x01(\bH\x00R\tkeepsTags\x88\x01\x01B\r\n" +
-	"\v_keeps_tags\"J\n" +
+	"\v_keeps_tags\"\xb6\x02\n" +
+	"\x13EditPatternsRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12:\n" +
+	"\x05edits\x18\x02 \x03(\v2$.keelson.v1.EditPatternsRequest.EditR\x05edits\x12\x14\n" +
+	"\x05erase\x18\x03 \x01(\bR\x05erase\x1a\xbc\x01\n" +
+	"\x04Edit\x12?\n" +
+	"\tretention\x18\x01 \x01(\v2\x1f.keelson.v1.SetRetentionRequestH\x00R\tretention\x126\n" +
+	"\x06rollup\x18\x02 \x01(\v2\x1c.keelson.v1.SetRollupRequestH\x00R\x06rollup\x121\n" +
+	"\x05clear\x18\x03 \x01(\v2\x19.keelson.v1.PolicyRequestH\x00R\x05clearB\b\n" +
+	"\x06change\"J\n" +
 	"\x10SetStripeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x10\n" +
@@ -3918,7 +4087,7 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"e\n" +
 	"\x12ListOrdersResponse\x12)\n" +
 	"\x06orders\x18\x01 \x03(\v2\x11.keelson.v1.OrderR\x06orders\x12$\n" +
-	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read2\x9b\x0e\n" +
+	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read2\xe7\x0e\n" +
 	"\x12MaintenanceService\x12Q\n" +
 	"\fSetRetention\x12\x1f.keelson.v1.SetRetentionRequest\x1a .keelson.v1.SetRetentionResponse\x12H\n" +
 	"\tSetRollup\x12\x1c.keelson.v1.SetRollupRequest\x1a\x1d.keelson.v1.SetRollupResponse\x12D\n" +
@@ -3936,7 +4105,8 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\vGetReadable\x12\x1e.keelson.v1.GetReadableRequest\x1a\x1f.keelson.v1.GetReadableResponse\x12E\n" +
 	"\bListRuns\x12\x1b.keelson.v1.ListRunsRequest\x1a\x1c.keelson.v1.ListRunsResponse\x12Q\n" +
 	"\fListPolicies\x12\x1f.keelson.v1.ListPoliciesRequest\x1a .keelson.v1.ListPoliciesResponse\x12C\n" +
-	"\vClearPolicy\x12\x19.keelson.v1.PolicyRequest\x1a\x19.keelson.v1.OrderResponse\x12C\n" +
+	"\vClearPolicy\x12\x19.keelson.v1.PolicyRequest\x1a\x19.keelson.v1.OrderResponse\x12J\n" +
+	"\fEditPatterns\x12\x1f.keelson.v1.EditPatternsRequest\x1a\x19.keelson.v1.OrderResponse\x12C\n" +
 	"\vPausePolicy\x12\x19.keelson.v1.PolicyRequest\x1a\x19.keelson.v1.OrderResponse\x12D\n" +
 	"\fResumePolicy\x12\x19.keelson.v1.PolicyRequest\x1a\x19.keelson.v1.OrderResponse\x12E\n" +
 	"\bListJobs\x12\x1b.keelson.v1.ListJobsRequest\x1a\x1c.keelson.v1.ListJobsResponse\x12B\n" +
@@ -3959,188 +4129,196 @@ func file_keelson_v1_maintenance_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_maintenance_proto_rawDescData
 }
 
-var file_keelson_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_keelson_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_keelson_v1_maintenance_proto_goTypes = []any{
-	(*SetRetentionRequest)(nil),    // 0: keelson.v1.SetRetentionRequest
-	(*SetRetentionResponse)(nil),   // 1: keelson.v1.SetRetentionResponse
-	(*Impact)(nil),                 // 2: keelson.v1.Impact
-	(*Match)(nil),                  // 3: keelson.v1.Match
-	(*SetRollupRequest)(nil),       // 4: keelson.v1.SetRollupRequest
-	(*Details)(nil),                // 5: keelson.v1.Details
-	(*SetRollupResponse)(nil),      // 6: keelson.v1.SetRollupResponse
-	(*GetReadableRequest)(nil),     // 7: keelson.v1.GetReadableRequest
-	(*GetReadableResponse)(nil),    // 8: keelson.v1.GetReadableResponse
-	(*SetStripeRequest)(nil),       // 9: keelson.v1.SetStripeRequest
-	(*TrustCompactorsRequest)(nil), // 10: keelson.v1.TrustCompactorsRequest
-	(*DeleteRequest)(nil),          // 11: keelson.v1.DeleteRequest
-	(*DeleteResponse)(nil),         // 12: keelson.v1.DeleteResponse
-	(*ListDeletesRequest)(nil),     // 13: keelson.v1.ListDeletesRequest
-	(*ListDeletesResponse)(nil),    // 14: keelson.v1.ListDeletesResponse
-	(*Deletion)(nil),               // 15: keelson.v1.Deletion
-	(*Removal)(nil),                // 16: keelson.v1.Removal
-	(*ReopenRequest)(nil),          // 17: keelson.v1.ReopenRequest
-	(*ReopenResponse)(nil),         // 18: keelson.v1.ReopenResponse
-	(*VouchRequest)(nil),           // 19: keelson.v1.VouchRequest
-	(*DeclareWindowRequest)(nil),   // 20: keelson.v1.DeclareWindowRequest
-	(*DropLostFileRequest)(nil),    // 21: keelson.v1.DropLostFileRequest
-	(*DropTableRequest)(nil),       // 22: keelson.v1.DropTableRequest
-	(*DropTableResponse)(nil),      // 23: keelson.v1.DropTableResponse
-	(*EraseRequest)(nil),           // 24: keelson.v1.EraseRequest
-	(*UndoRequest)(nil),            // 25: keelson.v1.UndoRequest
-	(*UndoResponse)(nil),           // 26: keelson.v1.UndoResponse
-	(*UndoneTable)(nil),            // 27: keelson.v1.UndoneTable
-	(*FileTotal)(nil),              // 28: keelson.v1.FileTotal
-	(*Run)(nil),                    // 29: keelson.v1.Run
-	(*ListRunsRequest)(nil),        // 30: keelson.v1.ListRunsRequest
-	(*ListRunsResponse)(nil),       // 31: keelson.v1.ListRunsResponse
-	(*Policy)(nil),                 // 32: keelson.v1.Policy
-	(*Stripe)(nil),                 // 33: keelson.v1.Stripe
-	(*ListPoliciesRequest)(nil),    // 34: keelson.v1.ListPoliciesRequest
-	(*ListPoliciesResponse)(nil),   // 35: keelson.v1.ListPoliciesResponse
-	(*PolicyRequest)(nil),          // 36: keelson.v1.PolicyRequest
-	(*OrderResponse)(nil),          // 37: keelson.v1.OrderResponse
-	(*Job)(nil),                    // 38: keelson.v1.Job
-	(*ListJobsRequest)(nil),        // 39: keelson.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),       // 40: keelson.v1.ListJobsResponse
-	(*RetryJobRequest)(nil),        // 41: keelson.v1.RetryJobRequest
-	(*SweepRequest)(nil),           // 42: keelson.v1.SweepRequest
-	(*ConfirmClockRequest)(nil),    // 43: keelson.v1.ConfirmClockRequest
-	(*Order)(nil),                  // 44: keelson.v1.Order
-	(*ListOrdersRequest)(nil),      // 45: keelson.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),     // 46: keelson.v1.ListOrdersResponse
-	nil,                            // 47: keelson.v1.DeleteRequest.TagsEntry
-	nil,                            // 48: keelson.v1.ListPoliciesResponse.OriginsEntry
-	(*durationpb.Duration)(nil),    // 49: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),  // 50: google.protobuf.Timestamp
-	(*Read)(nil),                   // 51: keelson.v1.Read
-	(*File)(nil),                   // 52: keelson.v1.File
-	(*Striping)(nil),               // 53: keelson.v1.Striping
+	(*SetRetentionRequest)(nil),      // 0: keelson.v1.SetRetentionRequest
+	(*SetRetentionResponse)(nil),     // 1: keelson.v1.SetRetentionResponse
+	(*Impact)(nil),                   // 2: keelson.v1.Impact
+	(*Match)(nil),                    // 3: keelson.v1.Match
+	(*SetRollupRequest)(nil),         // 4: keelson.v1.SetRollupRequest
+	(*Details)(nil),                  // 5: keelson.v1.Details
+	(*SetRollupResponse)(nil),        // 6: keelson.v1.SetRollupResponse
+	(*GetReadableRequest)(nil),       // 7: keelson.v1.GetReadableRequest
+	(*GetReadableResponse)(nil),      // 8: keelson.v1.GetReadableResponse
+	(*EditPatternsRequest)(nil),      // 9: keelson.v1.EditPatternsRequest
+	(*SetStripeRequest)(nil),         // 10: keelson.v1.SetStripeRequest
+	(*TrustCompactorsRequest)(nil),   // 11: keelson.v1.TrustCompactorsRequest
+	(*DeleteRequest)(nil),            // 12: keelson.v1.DeleteRequest
+	(*DeleteResponse)(nil),           // 13: keelson.v1.DeleteResponse
+	(*ListDeletesRequest)(nil),       // 14: keelson.v1.ListDeletesRequest
+	(*ListDeletesResponse)(nil),      // 15: keelson.v1.ListDeletesResponse
+	(*Deletion)(nil),                 // 16: keelson.v1.Deletion
+	(*Removal)(nil),                  // 17: keelson.v1.Removal
+	(*ReopenRequest)(nil),            // 18: keelson.v1.ReopenRequest
+	(*ReopenResponse)(nil),           // 19: keelson.v1.ReopenResponse
+	(*VouchRequest)(nil),             // 20: keelson.v1.VouchRequest
+	(*DeclareWindowRequest)(nil),     // 21: keelson.v1.DeclareWindowRequest
+	(*DropLostFileRequest)(nil),      // 22: keelson.v1.DropLostFileRequest
+	(*DropTableRequest)(nil),         // 23: keelson.v1.DropTableRequest
+	(*DropTableResponse)(nil),        // 24: keelson.v1.DropTableResponse
+	(*EraseRequest)(nil),             // 25: keelson.v1.EraseRequest
+	(*UndoRequest)(nil),              // 26: keelson.v1.UndoRequest
+	(*UndoResponse)(nil),             // 27: keelson.v1.UndoResponse
+	(*UndoneTable)(nil),              // 28: keelson.v1.UndoneTable
+	(*FileTotal)(nil),                // 29: keelson.v1.FileTotal
+	(*Run)(nil),                      // 30: keelson.v1.Run
+	(*ListRunsRequest)(nil),          // 31: keelson.v1.ListRunsRequest
+	(*ListRunsResponse)(nil),         // 32: keelson.v1.ListRunsResponse
+	(*Policy)(nil),                   // 33: keelson.v1.Policy
+	(*Stripe)(nil),                   // 34: keelson.v1.Stripe
+	(*ListPoliciesRequest)(nil),      // 35: keelson.v1.ListPoliciesRequest
+	(*ListPoliciesResponse)(nil),     // 36: keelson.v1.ListPoliciesResponse
+	(*PolicyRequest)(nil),            // 37: keelson.v1.PolicyRequest
+	(*OrderResponse)(nil),            // 38: keelson.v1.OrderResponse
+	(*Job)(nil),                      // 39: keelson.v1.Job
+	(*ListJobsRequest)(nil),          // 40: keelson.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),         // 41: keelson.v1.ListJobsResponse
+	(*RetryJobRequest)(nil),          // 42: keelson.v1.RetryJobRequest
+	(*SweepRequest)(nil),             // 43: keelson.v1.SweepRequest
+	(*ConfirmClockRequest)(nil),      // 44: keelson.v1.ConfirmClockRequest
+	(*Order)(nil),                    // 45: keelson.v1.Order
+	(*ListOrdersRequest)(nil),        // 46: keelson.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),       // 47: keelson.v1.ListOrdersResponse
+	(*EditPatternsRequest_Edit)(nil), // 48: keelson.v1.EditPatternsRequest.Edit
+	nil,                              // 49: keelson.v1.DeleteRequest.TagsEntry
+	nil,                              // 50: keelson.v1.ListPoliciesResponse.OriginsEntry
+	(*durationpb.Duration)(nil),      // 51: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),    // 52: google.protobuf.Timestamp
+	(*Read)(nil),                     // 53: keelson.v1.Read
+	(*File)(nil),                     // 54: keelson.v1.File
+	(*Striping)(nil),                 // 55: keelson.v1.Striping
 }
 var file_keelson_v1_maintenance_proto_depIdxs = []int32{
-	49, // 0: keelson.v1.SetRetentionRequest.keep:type_name -> google.protobuf.Duration
+	51, // 0: keelson.v1.SetRetentionRequest.keep:type_name -> google.protobuf.Duration
 	2,  // 1: keelson.v1.SetRetentionResponse.impact:type_name -> keelson.v1.Impact
 	3,  // 2: keelson.v1.Impact.match:type_name -> keelson.v1.Match
-	49, // 3: keelson.v1.Impact.undo_window:type_name -> google.protobuf.Duration
-	49, // 4: keelson.v1.SetRollupRequest.window:type_name -> google.protobuf.Duration
-	49, // 5: keelson.v1.SetRollupRequest.delay:type_name -> google.protobuf.Duration
-	50, // 6: keelson.v1.SetRollupRequest.from:type_name -> google.protobuf.Timestamp
+	51, // 3: keelson.v1.Impact.undo_window:type_name -> google.protobuf.Duration
+	51, // 4: keelson.v1.SetRollupRequest.window:type_name -> google.protobuf.Duration
+	51, // 5: keelson.v1.SetRollupRequest.delay:type_name -> google.protobuf.Duration
+	52, // 6: keelson.v1.SetRollupRequest.from:type_name -> google.protobuf.Timestamp
 	5,  // 7: keelson.v1.SetRollupRequest.details:type_name -> keelson.v1.Details
 	5,  // 8: keelson.v1.SetRollupRequest.forget:type_name -> keelson.v1.Details
-	50, // 9: keelson.v1.GetReadableRequest.min_time:type_name -> google.protobuf.Timestamp
-	50, // 10: keelson.v1.DeleteRequest.min_time:type_name -> google.protobuf.Timestamp
-	50, // 11: keelson.v1.DeleteRequest.max_time:type_name -> google.protobuf.Timestamp
-	47, // 12: keelson.v1.DeleteRequest.tags:type_name -> keelson.v1.DeleteRequest.TagsEntry
-	2,  // 13: keelson.v1.DeleteResponse.impact:type_name -> keelson.v1.Impact
-	2,  // 14: keelson.v1.DeleteResponse.rollups:type_name -> keelson.v1.Impact
-	15, // 15: keelson.v1.ListDeletesResponse.deletes:type_name -> keelson.v1.Deletion
-	51, // 16: keelson.v1.ListDeletesResponse.read:type_name -> keelson.v1.Read
-	50, // 17: keelson.v1.ListDeletesResponse.time:type_name -> google.protobuf.Timestamp
-	16, // 18: keelson.v1.Deletion.tables:type_name -> keelson.v1.Removal
-	50, // 19: keelson.v1.Deletion.saved:type_name -> google.protobuf.Timestamp
-	50, // 20: keelson.v1.Deletion.finished:type_name -> google.protobuf.Timestamp
-	50, // 21: keelson.v1.Deletion.undo_until:type_name -> google.protobuf.Timestamp
-	50, // 22: keelson.v1.Deletion.final:type_name -> google.protobuf.Timestamp
-	50, // 23: keelson.v1.ReopenRequest.min_time:type_name -> google.protobuf.Timestamp
-	50, // 24: keelson.v1.ReopenRequest.max_time:type_name -> google.protobuf.Timestamp
-	2,  // 25: keelson.v1.ReopenResponse.impact:type_name -> keelson.v1.Impact
-	2,  // 26: keelson.v1.ReopenResponse.rollups:type_name -> keelson.v1.Impact
-	50, // 27: keelson.v1.VouchRequest.min_time:type_name -> google.protobuf.Timestamp
-	50, // 28: keelson.v1.VouchRequest.max_time:type_name -> google.protobuf.Timestamp
-	49, // 29: keelson.v1.DeclareWindowRequest.window:type_name -> google.protobuf.Duration
-	52, // 30: keelson.v1.DropLostFileRequest.file:type_name -> keelson.v1.File
-	2,  // 31: keelson.v1.DropTableResponse.impact:type_name -> keelson.v1.Impact
-	44, // 32: keelson.v1.UndoResponse.orders:type_name -> keelson.v1.Order
-	27, // 33: keelson.v1.UndoResponse.tables:type_name -> keelson.v1.UndoneTable
-	28, // 34: keelson.v1.UndoneTable.uncovered:type_name -> keelson.v1.FileTotal
-	49, // 35: keelson.v1.UndoneTable.keep:type_name -> google.protobuf.Duration
-	28, // 36: keelson.v1.UndoneTable.expiring:type_name -> keelson.v1.FileTotal
-	50, // 37: keelson.v1.Run.window_start:type_name -> google.protobuf.Timestamp
-	50, // 38: keelson.v1.Run.window_end:type_name -> google.protobuf.Timestamp
-	50, // 39: keelson.v1.Run.landed:type_name -> google.protobuf.Timestamp
-	53, // 40: keelson.v1.Run.striping:type_name -> keelson.v1.Striping
-	29, // 41: keelson.v1.ListRunsResponse.runs:type_name -> keelson.v1.Run
-	51, // 42: keelson.v1.ListRunsResponse.read:type_name -> keelson.v1.Read
-	49, // 43: keelson.v1.Policy.keep:type_name -> google.protobuf.Duration
-	49, // 44: keelson.v1.Policy.window:type_name -> google.protobuf.Duration
-	49, // 45: keelson.v1.Policy.delay:type_name -> google.protobuf.Duration
-	49, // 46: keelson.v1.Policy.late:type_name -> google.protobuf.Duration
-	5,  // 47: keelson.v1.Policy.details:type_name -> keelson.v1.Details
-	50, // 48: keelson.v1.Policy.from:type_name -> google.protobuf.Timestamp
-	50, // 49: keelson.v1.Policy.whole_until:type_name -> google.protobuf.Timestamp
-	49, // 50: keelson.v1.Policy.idle:type_name -> google.protobuf.Duration
-	32, // 51: keelson.v1.ListPoliciesResponse.policies:type_name -> keelson.v1.Policy
-	51, // 52: keelson.v1.ListPoliciesResponse.read:type_name -> keelson.v1.Read
-	33, // 53: keelson.v1.ListPoliciesResponse.stripes:type_name -> keelson.v1.Stripe
-	48, // 54: keelson.v1.ListPoliciesResponse.origins:type_name -> keelson.v1.ListPoliciesResponse.OriginsEntry
-	50, // 55: keelson.v1.Job.min_time:type_name -> google.protobuf.Timestamp
-	50, // 56: keelson.v1.Job.max_time:type_name -> google.protobuf.Timestamp
-	50, // 57: keelson.v1.Job.since:type_name -> google.protobuf.Timestamp
-	50, // 58: keelson.v1.Job.next_attempt:type_name -> google.protobuf.Timestamp
-	49, // 59: keelson.v1.Job.idle:type_name -> google.protobuf.Duration
-	38, // 60: keelson.v1.ListJobsResponse.jobs:type_name -> keelson.v1.Job
-	49, // 61: keelson.v1.ListJobsResponse.collection_late:type_name -> google.protobuf.Duration
-	49, // 62: keelson.v1.ListJobsResponse.clock_behind:type_name -> google.protobuf.Duration
-	51, // 63: keelson.v1.ListJobsResponse.read:type_name -> keelson.v1.Read
-	50, // 64: keelson.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
-	50, // 65: keelson.v1.Order.time:type_name -> google.protobuf.Timestamp
-	50, // 66: keelson.v1.Order.undo_until:type_name -> google.protobuf.Timestamp
-	44, // 67: keelson.v1.ListOrdersResponse.orders:type_name -> keelson.v1.Order
-	51, // 68: keelson.v1.ListOrdersResponse.read:type_name -> keelson.v1.Read
-	0,  // 69: keelson.v1.MaintenanceService.SetRetention:input_type -> keelson.v1.SetRetentionRequest
-	4,  // 70: keelson.v1.MaintenanceService.SetRollup:input_type -> keelson.v1.SetRollupRequest
-	9,  // 71: keelson.v1.MaintenanceService.SetStripe:input_type -> keelson.v1.SetStripeRequest
-	10, // 72: keelson.v1.MaintenanceService.TrustCompactors:input_type -> keelson.v1.TrustCompactorsRequest
-	11, // 73: keelson.v1.MaintenanceService.Delete:input_type -> keelson.v1.DeleteRequest
-	13, // 74: keelson.v1.MaintenanceService.ListDeletes:input_type -> keelson.v1.ListDeletesRequest
-	17, // 75: keelson.v1.MaintenanceService.Reopen:input_type -> keelson.v1.ReopenRequest
-	19, // 76: keelson.v1.MaintenanceService.Vouch:input_type -> keelson.v1.VouchRequest
-	20, // 77: keelson.v1.MaintenanceService.DeclareWindow:input_type -> keelson.v1.DeclareWindowRequest
-	22, // 78: keelson.v1.MaintenanceService.DropTable:input_type -> keelson.v1.DropTableRequest
-	25, // 79: keelson.v1.MaintenanceService.Undo:input_type -> keelson.v1.UndoRequest
-	24, // 80: keelson.v1.MaintenanceService.Erase:input_type -> keelson.v1.EraseRequest
-	21, // 81: keelson.v1.MaintenanceService.DropLostFile:input_type -> keelson.v1.DropLostFileRequest
-	7,  // 82: keelson.v1.MaintenanceService.GetReadable:input_type -> keelson.v1.GetReadableRequest
-	30, // 83: keelson.v1.MaintenanceService.ListRuns:input_type -> keelson.v1.ListRunsRequest
-	34, // 84: keelson.v1.MaintenanceService.ListPolicies:input_type -> keelson.v1.ListPoliciesRequest
-	36, // 85: keelson.v1.MaintenanceService.ClearPolicy:input_type -> keelson.v1.PolicyRequest
-	36, // 86: keelson.v1.MaintenanceService.PausePolicy:input_type -> keelson.v1.PolicyRequest
-	36, // 87: keelson.v1.MaintenanceService.ResumePolicy:input_type -> keelson.v1.PolicyRequest
-	39, // 88: keelson.v1.MaintenanceService.ListJobs:input_type -> keelson.v1.ListJobsRequest
-	41, // 89: keelson.v1.MaintenanceService.RetryJob:input_type -> keelson.v1.RetryJobRequest
-	42, // 90: keelson.v1.MaintenanceService.HoldSweep:input_type -> keelson.v1.SweepRequest
-	42, // 91: keelson.v1.MaintenanceService.ReleaseSweep:input_type -> keelson.v1.SweepRequest
-	43, // 92: keelson.v1.MaintenanceService.ConfirmClock:input_type -> keelson.v1.ConfirmClockRequest
-	45, // 93: keelson.v1.MaintenanceService.ListOrders:input_type -> keelson.v1.ListOrdersRequest
-	1,  // 94: keelson.v1.MaintenanceService.SetRetention:output_type -> keelson.v1.SetRetentionResponse
-	6,  // 95: keelson.v1.MaintenanceService.SetRollup:output_type -> keelson.v1.SetRollupResponse
-	37, // 96: keelson.v1.MaintenanceService.SetStripe:output_type -> keelson.v1.OrderResponse
-	37, // 97: keelson.v1.MaintenanceService.TrustCompactors:output_type -> keelson.v1.OrderResponse
-	12, // 98: keelson.v1.MaintenanceService.Delete:output_type -> keelson.v1.DeleteResponse
-	14, // 99: keelson.v1.MaintenanceService.ListDeletes:output_type -> keelson.v1.ListDeletesResponse
-	18, // 100: keelson.v1.MaintenanceService.Reopen:output_type -> keelson.v1.ReopenResponse
-	37, // 101: keelson.v1.MaintenanceService.Vouch:output_type -> keelson.v1.OrderResponse
-	37, // 102: keelson.v1.MaintenanceService.DeclareWindow:output_type -> keelson.v1.OrderResponse
-	23, // 103: keelson.v1.MaintenanceService.DropTable:output_type -> keelson.v1.DropTableResponse
-	26, // 104: keelson.v1.MaintenanceService.Undo:output_type -> keelson.v1.UndoResponse
-	37, // 105: keelson.v1.MaintenanceService.Erase:output_type -> keelson.v1.OrderResponse
-	37, // 106: keelson.v1.MaintenanceService.DropLostFile:output_type -> keelson.v1.OrderResponse
-	8,  // 107: keelson.v1.MaintenanceService.GetReadable:output_type -> keelson.v1.GetReadableResponse
-	31, // 108: keelson.v1.MaintenanceService.ListRuns:output_type -> keelson.v1.ListRunsResponse
-	35, // 109: keelson.v1.MaintenanceService.ListPolicies:output_type -> keelson.v1.ListPoliciesResponse
-	37, // 110: keelson.v1.MaintenanceService.ClearPolicy:output_type -> keelson.v1.OrderResponse
-	37, // 111: keelson.v1.MaintenanceService.PausePolicy:output_type -> keelson.v1.OrderResponse
-	37, // 112: keelson.v1.MaintenanceService.ResumePolicy:output_type -> keelson.v1.OrderResponse
-	40, // 113: keelson.v1.MaintenanceService.ListJobs:output_type -> keelson.v1.ListJobsResponse
-	37, // 114: keelson.v1.MaintenanceService.RetryJob:output_type -> keelson.v1.OrderResponse
-	37, // 115: keelson.v1.MaintenanceService.HoldSweep:output_type -> keelson.v1.OrderResponse
-	37, // 116: keelson.v1.MaintenanceService.ReleaseSweep:output_type -> keelson.v1.OrderResponse
-	37, // 117: keelson.v1.MaintenanceService.ConfirmClock:output_type -> keelson.v1.OrderResponse
-	46, // 118: keelson.v1.MaintenanceService.ListOrders:output_type -> keelson.v1.ListOrdersResponse
-	94, // [94:119] is the sub-list for method output_type
-	69, // [69:94] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	52, // 9: keelson.v1.GetReadableRequest.min_time:type_name -> google.protobuf.Timestamp
+	48, // 10: keelson.v1.EditPatternsRequest.edits:type_name -> keelson.v1.EditPatternsRequest.Edit
+	52, // 11: keelson.v1.DeleteRequest.min_time:type_name -> google.protobuf.Timestamp
+	52, // 12: keelson.v1.DeleteRequest.max_time:type_name -> google.protobuf.Timestamp
+	49, // 13: keelson.v1.DeleteRequest.tags:type_name -> keelson.v1.DeleteRequest.TagsEntry
+	2,  // 14: keelson.v1.DeleteResponse.impact:type_name -> keelson.v1.Impact
+	2,  // 15: keelson.v1.DeleteResponse.rollups:type_name -> keelson.v1.Impact
+	16, // 16: keelson.v1.ListDeletesResponse.deletes:type_name -> keelson.v1.Deletion
+	53, // 17: keelson.v1.ListDeletesResponse.read:type_name -> keelson.v1.Read
+	52, // 18: keelson.v1.ListDeletesResponse.time:type_name -> google.protobuf.Timestamp
+	17, // 19: keelson.v1.Deletion.tables:type_name -> keelson.v1.Removal
+	52, // 20: keelson.v1.Deletion.saved:type_name -> google.protobuf.Timestamp
+	52, // 21: keelson.v1.Deletion.finished:type_name -> google.protobuf.Timestamp
+	52, // 22: keelson.v1.Deletion.undo_until:type_name -> google.protobuf.Timestamp
+	52, // 23: keelson.v1.Deletion.final:type_name -> google.protobuf.Timestamp
+	52, // 24: keelson.v1.ReopenRequest.min_time:type_name -> google.protobuf.Timestamp
+	52, // 25: keelson.v1.ReopenRequest.max_time:type_name -> google.protobuf.Timestamp
+	2,  // 26: keelson.v1.ReopenResponse.impact:type_name -> keelson.v1.Impact
+	2,  // 27: keelson.v1.ReopenResponse.rollups:type_name -> keelson.v1.Impact
+	52, // 28: keelson.v1.VouchRequest.min_time:type_name -> google.protobuf.Timestamp
+	52, // 29: keelson.v1.VouchRequest.max_time:type_name -> google.protobuf.Timestamp
+	51, // 30: keelson.v1.DeclareWindowRequest.window:type_name -> google.protobuf.Duration
+	54, // 31: keelson.v1.DropLostFileRequest.file:type_name -> keelson.v1.File
+	2,  // 32: keelson.v1.DropTableResponse.impact:type_name -> keelson.v1.Impact
+	45, // 33: keelson.v1.UndoResponse.orders:type_name -> keelson.v1.Order
+	28, // 34: keelson.v1.UndoResponse.tables:type_name -> keelson.v1.UndoneTable
+	29, // 35: keelson.v1.UndoneTable.uncovered:type_name -> keelson.v1.FileTotal
+	51, // 36: keelson.v1.UndoneTable.keep:type_name -> google.protobuf.Duration
+	29, // 37: keelson.v1.UndoneTable.expiring:type_name -> keelson.v1.FileTotal
+	52, // 38: keelson.v1.Run.window_start:type_name -> google.protobuf.Timestamp
+	52, // 39: keelson.v1.Run.window_end:type_name -> google.protobuf.Timestamp
+	52, // 40: keelson.v1.Run.landed:type_name -> google.protobuf.Timestamp
+	55, // 41: keelson.v1.Run.striping:type_name -> keelson.v1.Striping
+	30, // 42: keelson.v1.ListRunsResponse.runs:type_name -> keelson.v1.Run
+	53, // 43: keelson.v1.ListRunsResponse.read:type_name -> keelson.v1.Read
+	51, // 44: keelson.v1.Policy.keep:type_name -> google.protobuf.Duration
+	51, // 45: keelson.v1.Policy.window:type_name -> google.protobuf.Duration
+	51, // 46: keelson.v1.Policy.delay:type_name -> google.protobuf.Duration
+	51, // 47: keelson.v1.Policy.late:type_name -> google.protobuf.Duration
+	5,  // 48: keelson.v1.Policy.details:type_name -> keelson.v1.Details
+	52, // 49: keelson.v1.Policy.from:type_name -> google.protobuf.Timestamp
+	52, // 50: keelson.v1.Policy.whole_until:type_name -> google.protobuf.Timestamp
+	51, // 51: keelson.v1.Policy.idle:type_name -> google.protobuf.Duration
+	33, // 52: keelson.v1.ListPoliciesResponse.policies:type_name -> keelson.v1.Policy
+	53, // 53: keelson.v1.ListPoliciesResponse.read:type_name -> keelson.v1.Read
+	34, // 54: keelson.v1.ListPoliciesResponse.stripes:type_name -> keelson.v1.Stripe
+	50, // 55: keelson.v1.ListPoliciesResponse.origins:type_name -> keelson.v1.ListPoliciesResponse.OriginsEntry
+	52, // 56: keelson.v1.Job.min_time:type_name -> google.protobuf.Timestamp
+	52, // 57: keelson.v1.Job.max_time:type_name -> google.protobuf.Timestamp
+	52, // 58: keelson.v1.Job.since:type_name -> google.protobuf.Timestamp
+	52, // 59: keelson.v1.Job.next_attempt:type_name -> google.protobuf.Timestamp
+	51, // 60: keelson.v1.Job.idle:type_name -> google.protobuf.Duration
+	39, // 61: keelson.v1.ListJobsResponse.jobs:type_name -> keelson.v1.Job
+	51, // 62: keelson.v1.ListJobsResponse.collection_late:type_name -> google.protobuf.Duration
+	51, // 63: keelson.v1.ListJobsResponse.clock_behind:type_name -> google.protobuf.Duration
+	53, // 64: keelson.v1.ListJobsResponse.read:type_name -> keelson.v1.Read
+	52, // 65: keelson.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
+	52, // 66: keelson.v1.Order.time:type_name -> google.protobuf.Timestamp
+	52, // 67: keelson.v1.Order.undo_until:type_name -> google.protobuf.Timestamp
+	45, // 68: keelson.v1.ListOrdersResponse.orders:type_name -> keelson.v1.Order
+	53, // 69: keelson.v1.ListOrdersResponse.read:type_name -> keelson.v1.Read
+	0,  // 70: keelson.v1.EditPatternsRequest.Edit.retention:type_name -> keelson.v1.SetRetentionRequest
+	4,  // 71: keelson.v1.EditPatternsRequest.Edit.rollup:type_name -> keelson.v1.SetRollupRequest
+	37, // 72: keelson.v1.EditPatternsRequest.Edit.clear:type_name -> keelson.v1.PolicyRequest
+	0,  // 73: keelson.v1.MaintenanceService.SetRetention:input_type -> keelson.v1.SetRetentionRequest
+	4,  // 74: keelson.v1.MaintenanceService.SetRollup:input_type -> keelson.v1.SetRollupRequest
+	10, // 75: keelson.v1.MaintenanceService.SetStripe:input_type -> keelson.v1.SetStripeRequest
+	11, // 76: keelson.v1.MaintenanceService.TrustCompactors:input_type -> keelson.v1.TrustCompactorsRequest
+	12, // 77: keelson.v1.MaintenanceService.Delete:input_type -> keelson.v1.DeleteRequest
+	14, // 78: keelson.v1.MaintenanceService.ListDeletes:input_type -> keelson.v1.ListDeletesRequest
+	18, // 79: keelson.v1.MaintenanceService.Reopen:input_type -> keelson.v1.ReopenRequest
+	20, // 80: keelson.v1.MaintenanceService.Vouch:input_type -> keelson.v1.VouchRequest
+	21, // 81: keelson.v1.MaintenanceService.DeclareWindow:input_type -> keelson.v1.DeclareWindowRequest
+	23, // 82: keelson.v1.MaintenanceService.DropTable:input_type -> keelson.v1.DropTableRequest
+	26, // 83: keelson.v1.MaintenanceService.Undo:input_type -> keelson.v1.UndoRequest
+	25, // 84: keelson.v1.MaintenanceService.Erase:input_type -> keelson.v1.EraseRequest
+	22, // 85: keelson.v1.MaintenanceService.DropLostFile:input_type -> keelson.v1.DropLostFileRequest
+	7,  // 86: keelson.v1.MaintenanceService.GetReadable:input_type -> keelson.v1.GetReadableRequest
+	31, // 87: keelson.v1.MaintenanceService.ListRuns:input_type -> keelson.v1.ListRunsRequest
+	35, // 88: keelson.v1.MaintenanceService.ListPolicies:input_type -> keelson.v1.ListPoliciesRequest
+	37, // 89: keelson.v1.MaintenanceService.ClearPolicy:input_type -> keelson.v1.PolicyRequest
+	9,  // 90: keelson.v1.MaintenanceService.EditPatterns:input_type -> keelson.v1.EditPatternsRequest
+	37, // 91: keelson.v1.MaintenanceService.PausePolicy:input_type -> keelson.v1.PolicyRequest
+	37, // 92: keelson.v1.MaintenanceService.ResumePolicy:input_type -> keelson.v1.PolicyRequest
+	40, // 93: keelson.v1.MaintenanceService.ListJobs:input_type -> keelson.v1.ListJobsRequest
+	42, // 94: keelson.v1.MaintenanceService.RetryJob:input_type -> keelson.v1.RetryJobRequest
+	43, // 95: keelson.v1.MaintenanceService.HoldSweep:input_type -> keelson.v1.SweepRequest
+	43, // 96: keelson.v1.MaintenanceService.ReleaseSweep:input_type -> keelson.v1.SweepRequest
+	44, // 97: keelson.v1.MaintenanceService.ConfirmClock:input_type -> keelson.v1.ConfirmClockRequest
+	46, // 98: keelson.v1.MaintenanceService.ListOrders:input_type -> keelson.v1.ListOrdersRequest
+	1,  // 99: keelson.v1.MaintenanceService.SetRetention:output_type -> keelson.v1.SetRetentionResponse
+	6,  // 100: keelson.v1.MaintenanceService.SetRollup:output_type -> keelson.v1.SetRollupResponse
+	38, // 101: keelson.v1.MaintenanceService.SetStripe:output_type -> keelson.v1.OrderResponse
+	38, // 102: keelson.v1.MaintenanceService.TrustCompactors:output_type -> keelson.v1.OrderResponse
+	13, // 103: keelson.v1.MaintenanceService.Delete:output_type -> keelson.v1.DeleteResponse
+	15, // 104: keelson.v1.MaintenanceService.ListDeletes:output_type -> keelson.v1.ListDeletesResponse
+	19, // 105: keelson.v1.MaintenanceService.Reopen:output_type -> keelson.v1.ReopenResponse
+	38, // 106: keelson.v1.MaintenanceService.Vouch:output_type -> keelson.v1.OrderResponse
+	38, // 107: keelson.v1.MaintenanceService.DeclareWindow:output_type -> keelson.v1.OrderResponse
+	24, // 108: keelson.v1.MaintenanceService.DropTable:output_type -> keelson.v1.DropTableResponse
+	27, // 109: keelson.v1.MaintenanceService.Undo:output_type -> keelson.v1.UndoResponse
+	38, // 110: keelson.v1.MaintenanceService.Erase:output_type -> keelson.v1.OrderResponse
+	38, // 111: keelson.v1.MaintenanceService.DropLostFile:output_type -> keelson.v1.OrderResponse
+	8,  // 112: keelson.v1.MaintenanceService.GetReadable:output_type -> keelson.v1.GetReadableResponse
+	32, // 113: keelson.v1.MaintenanceService.ListRuns:output_type -> keelson.v1.ListRunsResponse
+	36, // 114: keelson.v1.MaintenanceService.ListPolicies:output_type -> keelson.v1.ListPoliciesResponse
+	38, // 115: keelson.v1.MaintenanceService.ClearPolicy:output_type -> keelson.v1.OrderResponse
+	38, // 116: keelson.v1.MaintenanceService.EditPatterns:output_type -> keelson.v1.OrderResponse
+	38, // 117: keelson.v1.MaintenanceService.PausePolicy:output_type -> keelson.v1.OrderResponse
+	38, // 118: keelson.v1.MaintenanceService.ResumePolicy:output_type -> keelson.v1.OrderResponse
+	41, // 119: keelson.v1.MaintenanceService.ListJobs:output_type -> keelson.v1.ListJobsResponse
+	38, // 120: keelson.v1.MaintenanceService.RetryJob:output_type -> keelson.v1.OrderResponse
+	38, // 121: keelson.v1.MaintenanceService.HoldSweep:output_type -> keelson.v1.OrderResponse
+	38, // 122: keelson.v1.MaintenanceService.ReleaseSweep:output_type -> keelson.v1.OrderResponse
+	38, // 123: keelson.v1.MaintenanceService.ConfirmClock:output_type -> keelson.v1.OrderResponse
+	47, // 124: keelson.v1.MaintenanceService.ListOrders:output_type -> keelson.v1.ListOrdersResponse
+	99, // [99:125] is the sub-list for method output_type
+	73, // [73:99] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_maintenance_proto_init() }
@@ -4152,15 +4330,20 @@ func file_keelson_v1_maintenance_proto_init() {
 	file_keelson_v1_maintenance_proto_msgTypes[0].OneofWrappers = []any{}
 	file_keelson_v1_maintenance_proto_msgTypes[4].OneofWrappers = []any{}
 	file_keelson_v1_maintenance_proto_msgTypes[8].OneofWrappers = []any{}
-	file_keelson_v1_maintenance_proto_msgTypes[11].OneofWrappers = []any{}
-	file_keelson_v1_maintenance_proto_msgTypes[36].OneofWrappers = []any{}
+	file_keelson_v1_maintenance_proto_msgTypes[12].OneofWrappers = []any{}
+	file_keelson_v1_maintenance_proto_msgTypes[37].OneofWrappers = []any{}
+	file_keelson_v1_maintenance_proto_msgTypes[48].OneofWrappers = []any{
+		(*EditPatternsRequest_Edit_Retention)(nil),
+		(*EditPatternsRequest_Edit_Rollup)(nil),
+		(*EditPatternsRequest_Edit_Clear)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_maintenance_proto_rawDesc), len(file_keelson_v1_maintenance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   49,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,6 +24,8 @@ type Policy struct {
 	Door Door
 	// Origin is what a change has named for the table, or empty.
 	Origin string
+	// DroppedAt is the index of the table's drop, if Origin holds only until that is final. Otherwise it is zero.
+	DroppedAt uint64
 	// Schema is that of the table, or of the raw table below a rollup.
 	Schema *Schema
 	// Full is set if the cluster has no room for the table's origin, and so refuses a change that names one.

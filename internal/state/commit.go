@@ -66,7 +66,7 @@ func (s *State) commitDecoded(change model.Change, takenBack bool) error {
 		return err
 	}
 	env := s.env()
-	env.TakenBack = takenBack
+	env.TakenBack, env.Copied = takenBack, s.decoder.part != NoCopy
 	if err := s.jobs.Admit(change.Add, change.Remove, env); err != nil {
 		return err
 	}
@@ -100,7 +100,7 @@ func (s *State) commitDecoded(change model.Change, takenBack bool) error {
 
 // heirsOf returns the tables that a change begins, and that a pattern gives policies. Rows that a backup or a restore brings back begin none.
 func (s *State) heirsOf(change model.Change, env jobs.Env) ([]tables.Heir, error) {
-	if env.TakenBack || s.decoder.part != NoCopy {
+	if env.TakenBack || env.Copied {
 		return nil, nil
 	}
 	return s.jobs.Heirs(change.Add, env)

@@ -8,4 +8,5 @@ func (s *State) raiseToEight() {
 	s.jobs.SurveyAgain(s.env())
 	s.roster = s.roster.RaisedTo(level.Eight, s.position.Index)
 	s.jobs.SetLevel(level.Eight)
+	s.jobs.MendOpenOrders(s.env())
 }

@@ -18,6 +18,9 @@ func doorOf(table string, policy model.Policy, o options) func(at int64) error {
 	if o.origin == "" && origin(policy.Origin).isBucket() {
 		always = closed("table %q takes points from %s, and the request names no bucket or database: name it", table, policy.Origin)
 	}
+	if always != nil && policy.DroppedAt != 0 {
+		always = closed("%v, or make the table's drop final with `keelson job deletes --erase %d`", always, policy.DroppedAt)
+	}
 	if policy.Full && o.origin != "" {
 		always = closed("there is no room for the new table %q: the cluster has too many, so drop some", table)
 	}

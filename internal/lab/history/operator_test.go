@@ -358,7 +358,7 @@ func (o *operator) expect(backup saved, way, undo int) (undone []uint64, afterwa
 func (o *operator) canUndo(id string) bool {
 	work := o.cluster.replica.View().Jobs()
 	return slices.ContainsFunc(work.OpenErasures(), func(e *logpb.Erasure) bool {
-		return model.ID(e.Delete.Id).String() == id && work.CheckUndo([]uint64{e.Delete.Index}, o.cluster.replica.View()) == nil
+		return model.ID(e.Delete.Id).String() == id && work.CheckUndo([]uint64{e.Delete.Index}, o.cluster.replica.View(), o.cluster.replica.View().Clock().Now) == nil
 	})
 }
 

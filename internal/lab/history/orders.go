@@ -94,6 +94,9 @@ func (p *player) erase(e erasure, method string, request fields) (err error) {
 			return err
 		}
 	}
+	if e.drops {
+		p.model.MayUndoDrop(e.index)
+	}
 	if e.choice == "keep" {
 		e.keeping = p.model.Keeping(e.table, e.span)
 	}
@@ -139,6 +142,9 @@ func (p *player) setRollup(w words) error {
 	if len(w) > 4 {
 		r.From = w.time(4)
 		request["from"] = p.instant(r.From)
+	}
+	if len(w) <= 4 && p.cluster.replica.View().Level() >= level.Eight {
+		r.From = p.model.StartOf(w[1], r.Source)
 	}
 	ofPoints := r.Source == raw || p.cluster.replica.View().Lineage(r.Source).Source == ""
 	if ofPoints {

@@ -92,7 +92,7 @@ func (d *drawer) dropRawByMistake() {
 			d.say("clear raw %s", t.into)
 		}
 	}
-	if !d.chance(4) { // A later write that its retention would not have taken refuses the undo, which ends the history.
+	if !d.chance(4) { // Otherwise the table goes on refusing what its retention would not have taken.
 		d.say("clear raw")
 	}
 	d.say("mistake drop raw")
@@ -125,6 +125,12 @@ func (p *player) tellRevocable() {
 		indexes = append(indexes, order.Index)
 	}
 	p.model.SetRevocable(indexes)
+	view := p.cluster.replica.View()
+	for t := range view.Jobs().Tables() {
+		if until := t.Retention.GetHidesUntil(); until > view.Clock().Now {
+			p.model.MayVeil()
+		}
+	}
 }
 
 // changeRetention gives an order about that of a table.

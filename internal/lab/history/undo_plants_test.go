@@ -37,7 +37,7 @@ var undoPlants = []struct {
 	{"a shared list of deletes hides the rows that came after one", `seed \d+: `, []string{"-run", "^TestOrdersThatTakeAWhileToBeFinal$", ".", "-seeds", "2000", "-failures", "1", "-shrink=false"},
 		edit{"../engine/internal/reading/shared.go", "from: x.deletes[part.from].Index}", "from: 0}"}},
 	{"a longer retention lifts no veil", `does not show .* again|raw lacks .*, which was saved`, []string{"-run", "^TestOrdersThatTakeAWhileToBeFinal$", ".", "-seeds", "2000", "-failures", "1", "-shrink=false"},
-		edit{"state/tables/veil.go", "if len(t.veiled.Cut(kept)) > 0 {", "if false && len(t.veiled.Cut(kept)) > 0 {"}},
+		edit{"state/tables/veil.go", "return len(t.veiled.Cut(kept)) > 0", "return false && len(t.veiled.Cut(kept)) > 0"}},
 	{"an undo lifts every veil", `again, which is past its retention`, byTheModel,
 		edit{"state/tables/revoke.go", "\ts.uncover(names, env)\n", "for _, name := range names { s.edit(name).veiled.Cut(model.AllTime()) }\ns.uncover(names, env)\n"}},
 	{"an undo leaves out the rollups above a cleared one", `again after an undo`, []string{"-run", "^TestUndosThatMustBeDone$", "."},

@@ -40,7 +40,7 @@ var mayCompareLevels = []string{
 // those: an entry carries its own meaning.
 var mayKnowNewLevels = []string{
 	"internal/state/raise.go", "internal/state/raise7.go", "internal/state/raise8.go", "internal/state/schema.go", "internal/state/change.go",
-	"internal/state/roster/roster.go",
+	"internal/state/roster/roster.go", "internal/state/tables/level7.go",
 }
 
 var (

@@ -54,7 +54,7 @@ func planExpiry(t *turn) {
 		t.rest = searchRest + time.Duration(t.read)*filePause
 		return
 	}
-	e.goBy(t.view.Jobs().Keep(t.table), now)
+	e.goBy(t.view.Jobs().Keep(t.table, now), now)
 	for span := range t.view.Jobs().DueSpans(t.table, t.view.ForPlanning(), now) {
 		if job := e.jobIn(span); job != nil {
 			job.rest += time.Duration(t.read-len(job.Drop)) * filePause

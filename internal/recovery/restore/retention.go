@@ -8,6 +8,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/recovery/past"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 )
 
 // A restored retention runs as soon as a writer leads, before anybody can repeat the lost changes of policy. So
@@ -18,7 +19,9 @@ import (
 func (p *aftermath) easedRetentions() (all []past.Eased) {
 	later := map[string][]*logpb.Order{}
 	for _, order := range p.orders {
-		later[order.Table] = append(later[order.Table], order)
+		for _, edit := range tables.EditsOf(order) {
+			later[edit.Table] = append(later[edit.Table], edit)
+		}
 	}
 	for _, table := range p.source.Jobs().SortedTables() {
 		restored := table.Retention

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/server/health"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -48,7 +49,7 @@ func (s Maintenance) ListOrders(ctx context.Context, req *connect.Request[api.Li
 				order := orderOf(ctx, o)
 				order.UndoneAt = undoneAt
 				if revocable := view.Jobs().Revocable(o.Index); revocable != nil {
-					if order.BlockedBy = view.Jobs().Blocker(revocable, listed); order.BlockedBy == "" {
+					if order.BlockedBy = view.Jobs().Blocker(revocable, listed, view.Clock().Now); order.BlockedBy == "" {
 						order.UndoUntil = api.TimeOf(view.UndoUntil(revocable))
 					}
 				}
@@ -64,7 +65,8 @@ func (s Maintenance) ListOrders(ctx context.Context, req *connect.Request[api.Li
 
 // concerns reports whether an order is about a table. Every order is about the table with no name.
 func concerns(order *logpb.Order, table string) bool {
-	return health.Wanted(table, order.Table) || slices.ContainsFunc(order.GetUndo().GetTables(), func(t *logpb.Undone_Table) bool { return t.Name == table })
+	names := func(edit *logpb.Order) bool { return health.Wanted(table, edit.Table) }
+	return slices.ContainsFunc(tables.EditsOf(order), names) || slices.ContainsFunc(order.GetUndo().GetTables(), func(t *logpb.Undone_Table) bool { return t.Name == table })
 }
 
 // list answers with what build makes of the node's own state.

@@ -21,11 +21,10 @@ import (
 
 // SetRetention implements api.MaintenanceServiceHandler.
 func (s Maintenance) SetRetention(ctx context.Context, req *connect.Request[api.SetRetentionRequest]) (*connect.Response[api.SetRetentionResponse], error) {
-	keep, err := parseDuration("keep", req.Msg.Keep)
+	order, err := parseRetention(req.Msg)
 	if err != nil {
 		return nil, err
 	}
-	order := &logpb.Order{Table: req.Msg.Table, IfIndex: req.Msg.IfIndex, Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Retention, Keep: keep}}}
 	res := &api.SetRetentionResponse{}
 	if req.Msg.DryRun {
 		res.Impact, err = dryRun(ctx, s, order, s.rehearseRetention)
@@ -35,9 +34,14 @@ func (s Maintenance) SetRetention(ctx context.Context, req *connect.Request[api.
 	return respond(res, err)
 }
 
+func parseRetention(req *api.SetRetentionRequest) (*logpb.Order, error) {
+	keep, err := parseDuration("keep", req.Keep)
+	return &logpb.Order{Table: req.Table, IfIndex: req.IfIndex, Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Retention, Keep: keep}}}, err
+}
+
 // SetRollup implements api.MaintenanceServiceHandler.
 func (s Maintenance) SetRollup(ctx context.Context, req *connect.Request[api.SetRollupRequest]) (*connect.Response[api.SetRollupResponse], error) {
-	policy, err := parseRollup(req.Msg)
+	order, err := parseRollup(req.Msg)
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +49,6 @@ func (s Maintenance) SetRollup(ctx context.Context, req *connect.Request[api.Set
 	if err != nil {
 		return nil, err
 	}
-	order := &logpb.Order{Table: req.Msg.Table, IfIndex: req.Msg.IfIndex, Action: &logpb.Order_Set{Set: policy}}
 	view, err := s.beforeOrder(ctx, order)
 	if err == nil && !view.Answered(id) {
 		err = s.screenRollup(ctx, view, order)
@@ -57,8 +60,8 @@ func (s Maintenance) SetRollup(ctx context.Context, req *connect.Request[api.Set
 	return respond(&api.SetRollupResponse{Index: index}, err)
 }
 
-func parseRollup(req *api.SetRollupRequest) (policy *logpb.Policy, err error) {
-	policy = &logpb.Policy{Kind: jobs.Rollup, Into: req.Into, Spec: req.Spec, Details: parseDetails(req.Details), Forget: parseDetails(req.Forget)}
+func parseRollup(req *api.SetRollupRequest) (_ *logpb.Order, err error) {
+	policy := &logpb.Policy{Kind: jobs.Rollup, Into: req.Into, Spec: req.Spec, Details: parseDetails(req.Details), Forget: parseDetails(req.Forget)}
 	if policy.Window, err = parseDuration("window", req.Window); err == nil && req.Delay != nil {
 		policy.Delay, err = parseDuration("delay", req.Delay)
 	}
@@ -66,7 +69,7 @@ func parseRollup(req *api.SetRollupRequest) (policy *logpb.Policy, err error) {
 		policy.From = new(int64)
 		*policy.From, err = api.ParseTime("from", req.From)
 	}
-	return policy, err
+	return &logpb.Order{Table: req.Table, IfIndex: req.IfIndex, Action: &logpb.Order_Set{Set: policy}}, err
 }
 
 // parseDetails returns nil for none.
@@ -143,8 +146,10 @@ func (s Maintenance) TrustCompactors(ctx context.Context, req *connect.Request[a
 
 // ClearPolicy implements api.MaintenanceServiceHandler.
 func (s Maintenance) ClearPolicy(ctx context.Context, req *connect.Request[api.PolicyRequest]) (*connect.Response[api.OrderResponse], error) {
-	return s.changePolicy(ctx, req.Msg, func(o *logpb.Order, kind jobs.Kind) { o.Action = &logpb.Order_Clear{Clear: kind} })
+	return s.changePolicy(ctx, req.Msg, toClear)
 }
+
+func toClear(o *logpb.Order, kind jobs.Kind) { o.Action = &logpb.Order_Clear{Clear: kind} }
 
 // PausePolicy implements api.MaintenanceServiceHandler.
 func (s Maintenance) PausePolicy(ctx context.Context, req *connect.Request[api.PolicyRequest]) (*connect.Response[api.OrderResponse], error) {
@@ -157,6 +162,17 @@ func (s Maintenance) ResumePolicy(ctx context.Context, req *connect.Request[api.
 }
 
 func (s Maintenance) changePolicy(ctx context.Context, req *api.PolicyRequest, act func(*logpb.Order, jobs.Kind)) (*connect.Response[api.OrderResponse], error) {
+	order, err := parseChange(req, act)
+	if err == nil {
+		err = s.askForWindow(ctx, req.Id, order, req.Erase)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return ordered(s.order(ctx, req.Id, order))
+}
+
+func parseChange(req *api.PolicyRequest, act func(*logpb.Order, jobs.Kind)) (*logpb.Order, error) {
 	order := &logpb.Order{Table: req.Table, IfIndex: req.IfIndex, Into: req.Into}
 	switch kind := strings.ToLower(req.Kind); {
 	case kind == jobs.KindName(jobs.Rollup):
@@ -168,10 +184,7 @@ func (s Maintenance) changePolicy(ctx context.Context, req *api.PolicyRequest, a
 	default:
 		act(order, jobs.Retention)
 	}
-	if err := s.askForWindow(ctx, req.Id, order, req.Erase); err != nil {
-		return nil, err
-	}
-	return ordered(s.order(ctx, req.Id, order))
+	return order, nil
 }
 
 // ListPolicies implements api.MaintenanceServiceHandler.

@@ -15,6 +15,7 @@ var kindsOfOrder = map[logpb.Revocable_Kind]string{
 	logpb.Revocable_KIND_DROP:      "drop the table",
 	logpb.Revocable_KIND_REOPEN:    "reopen",
 	logpb.Revocable_KIND_RETENTION: "change the retention",
+	logpb.Revocable_KIND_PATTERNS:  "change patterns",
 	logpb.Revocable_KIND_ROLLUP:    "change a rollup",
 }
 

@@ -60,7 +60,7 @@ func (s Maintenance) beforeUndo(ctx context.Context, order *logpb.Order) (*state
 // rehearseUndo counts the files that would expire, and if asked those that would show more rows, which may be millions.
 func (s Maintenance) rehearseUndo(ctx context.Context, view *state.View, indexes []uint64, hidden bool) (all []*api.UndoneTable, _ error) {
 	listed, failure := s.node.Fetching(ctx, view, 1)
-	if refusal := view.Jobs().CheckUndo(indexes, listed); refusal != nil {
+	if refusal := view.Jobs().CheckUndo(indexes, listed, view.Clock().Now); refusal != nil {
 		return nil, refusal
 	}
 	isUndone := func(d model.Delete) bool { return slices.Contains(indexes, d.Index) }

@@ -163,7 +163,7 @@ func noteWindow(view *state.View, erasure *logpb.Erasure, out *api.Deletion) {
 	if order == nil {
 		return
 	}
-	out.BlockedBy = view.Jobs().Blocker(order, view)
+	out.BlockedBy = view.Jobs().Blocker(order, view, view.Clock().Now)
 	if out.UndoUntil = api.TimeOf(view.UndoUntil(order)); hidden {
 		out.WaitsFor = fmt.Sprintf("the end of its undo window; `keelson job deletes --erase %d` ends that now", order.Index)
 	}

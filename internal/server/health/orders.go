@@ -25,6 +25,12 @@ func DescribeOrder(order *logpb.Order, values TagValues) string {
 		return fmt.Sprintf("set retention: keep %s", time.Duration(action.Set.Keep))
 	case *logpb.Order_Clear:
 		return "clear " + namePolicy(action.Clear, order.Into)
+	case *logpb.Order_Patterns:
+		var edits []string
+		for _, edit := range action.Patterns.Edits {
+			edits = append(edits, fmt.Sprintf("%q: %s", edit.Table, DescribeOrder(edit, values)))
+		}
+		return "change patterns: " + strings.Join(edits, "; ")
 	case *logpb.Order_Pause:
 		return "pause " + namePolicy(action.Pause, order.Into)
 	case *logpb.Order_Resume:

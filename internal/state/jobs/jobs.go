@@ -111,6 +111,8 @@ type Env struct {
 	Requested bool
 	// TakenBack is set for a change whose rows were saved before a restore.
 	TakenBack bool
+	// Copied is set for a change that is a part of a copy from a backup.
+	Copied bool
 	// Lost is set if the files that leave the catalog do so because their objects cannot be read.
 	Lost bool
 	// UndoWindow is the cluster's, and Revocable is set while an order is applied that gets it.

@@ -94,6 +94,8 @@ const (
 	Revocable_KIND_REOPEN      Revocable_Kind = 3
 	Revocable_KIND_RETENTION   Revocable_Kind = 4
 	Revocable_KIND_ROLLUP      Revocable_Kind = 5
+	// Its tables have no rows, and before holds all of each.
+	Revocable_KIND_PATTERNS Revocable_Kind = 6
 )
 
 // Enum value maps for Revocable_Kind.
@@ -105,6 +107,7 @@ var (
 		3: "KIND_REOPEN",
 		4: "KIND_RETENTION",
 		5: "KIND_ROLLUP",
+		6: "KIND_PATTERNS",
 	}
 	Revocable_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -113,6 +116,7 @@ var (
 		"KIND_REOPEN":      3,
 		"KIND_RETENTION":   4,
 		"KIND_ROLLUP":      5,
+		"KIND_PATTERNS":    6,
 	}
 )
 
@@ -494,6 +498,7 @@ type Order struct {
 	//	*Order_RemoveStandby
 	//	*Order_Revoke
 	//	*Order_Finalize
+	//	*Order_Patterns
 	Action isOrder_Action `protobuf_oneof:"action"`
 	// Which of the table's rollups to clear, pause or resume. It may be left out if there is one.
 	Into string `protobuf:"bytes,15,opt,name=into,proto3" json:"into,omitempty"`
@@ -817,6 +822,15 @@ func (x *Order) GetFinalize() uint64 {
 	return 0
 }
 
+func (x *Order) GetPatterns() *PatternEdits {
+	if x != nil {
+		if x, ok := x.Action.(*Order_Patterns); ok {
+			return x.Patterns
+		}
+	}
+	return nil
+}
+
 func (x *Order) GetInto() string {
 	if x != nil {
 		return x.Into
@@ -1009,6 +1023,11 @@ type Order_Finalize struct {
 	Finalize uint64 `protobuf:"varint,491,opt,name=finalize,proto3,oneof"`
 }
 
+type Order_Patterns struct {
+	// From level 8.
+	Patterns *PatternEdits `protobuf:"bytes,820,opt,name=patterns,proto3,oneof"`
+}
+
 func (*Order_Set) isOrder_Action() {}
 
 func (*Order_Clear) isOrder_Action() {}
@@ -1062,6 +1081,8 @@ func (*Order_RemoveStandby) isOrder_Action() {}
 func (*Order_Revoke) isOrder_Action() {}
 
 func (*Order_Finalize) isOrder_Action() {}
+
+func (*Order_Patterns) isOrder_Action() {}
 
 // Revocable is an order that is not final, with what an undo needs in order to take it back.
 type Revocable struct {
@@ -1359,8 +1380,11 @@ type Policy struct {
 	// From level 7: what a rollup makes, in the executor's own terms. Like the window, it lasts as long as the rows do.
 	Spec string `protobuf:"bytes,700,opt,name=spec,proto3" json:"spec,omitempty"`
 	// From level 7. An order adds its details to those that the rollup has, less the ones to forget. At apply they become all that it keeps.
-	Details       *Details `protobuf:"bytes,10,opt,name=details,proto3" json:"details,omitempty"`
-	Forget        *Details `protobuf:"bytes,11,opt,name=forget,proto3" json:"forget,omitempty"`
+	Details *Details `protobuf:"bytes,10,opt,name=details,proto3" json:"details,omitempty"`
+	Forget  *Details `protobuf:"bytes,11,opt,name=forget,proto3" json:"forget,omitempty"`
+	// From level 8, of a retention that a table got from a pattern: that pattern, and the destructive time until which it only hides rows.
+	InheritedFrom string `protobuf:"bytes,820,opt,name=inherited_from,json=inheritedFrom,proto3" json:"inherited_from,omitempty"`
+	HidesUntil    int64  `protobuf:"varint,821,opt,name=hides_until,json=hidesUntil,proto3" json:"hides_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1484,6 +1508,20 @@ func (x *Policy) GetForget() *Details {
 		return x.Forget
 	}
 	return nil
+}
+
+func (x *Policy) GetInheritedFrom() string {
+	if x != nil {
+		return x.InheritedFrom
+	}
+	return ""
+}
+
+func (x *Policy) GetHidesUntil() int64 {
+	if x != nil {
+		return x.HidesUntil
+	}
+	return 0
 }
 
 // Details is as in package model. It is absent where it would be empty.
@@ -3623,7 +3661,11 @@ type TableRecord struct {
 	// When an order last became final that may have held back its retention.
 	Released int64 `protobuf:"varint,492,opt,name=released,proto3" json:"released,omitempty"`
 	// The table began under a pattern that could not give it its policies.
-	PassedOver    bool `protobuf:"varint,493,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
+	PassedOver bool `protobuf:"varint,493,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
+	// From level 8: it has had rows since its last drop, so no pattern takes it for new once they are gone.
+	HadRows bool `protobuf:"varint,820,opt,name=had_rows,json=hadRows,proto3" json:"had_rows,omitempty"`
+	// From level 8: it was a rollup above this raw table, until it had been cleared and had lost all of its rows.
+	FormerRoot    string `protobuf:"bytes,821,opt,name=former_root,json=formerRoot,proto3" json:"former_root,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3859,6 +3901,20 @@ func (x *TableRecord) GetPassedOver() bool {
 		return x.PassedOver
 	}
 	return false
+}
+
+func (x *TableRecord) GetHadRows() bool {
+	if x != nil {
+		return x.HadRows
+	}
+	return false
+}
+
+func (x *TableRecord) GetFormerRoot() string {
+	if x != nil {
+		return x.FormerRoot
+	}
+	return ""
 }
 
 // TableSchema is a model.Schema.
@@ -4882,6 +4938,51 @@ func (x *Undone) GetOvertaken() []*Undone_Write {
 	return nil
 }
 
+// PatternEdits sets and clears policies of patterns, in order, and all or none.
+type PatternEdits struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Edits         []*Order               `protobuf:"bytes,1,rep,name=edits,proto3" json:"edits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PatternEdits) Reset() {
+	*x = PatternEdits{}
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PatternEdits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PatternEdits) ProtoMessage() {}
+
+func (x *PatternEdits) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PatternEdits.ProtoReflect.Descriptor instead.
+func (*PatternEdits) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *PatternEdits) GetEdits() []*Order {
+	if x != nil {
+		return x.Edits
+	}
+	return nil
+}
+
 // Copy reserves a fresh key for a further request of one of an open job's uploads.
 type JobsCommand_Copy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4893,7 +4994,7 @@ type JobsCommand_Copy struct {
 
 func (x *JobsCommand_Copy) Reset() {
 	*x = JobsCommand_Copy{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4905,7 +5006,7 @@ func (x *JobsCommand_Copy) String() string {
 func (*JobsCommand_Copy) ProtoMessage() {}
 
 func (x *JobsCommand_Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4951,7 +5052,7 @@ type JobsCommand_Note struct {
 
 func (x *JobsCommand_Note) Reset() {
 	*x = JobsCommand_Note{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4963,7 +5064,7 @@ func (x *JobsCommand_Note) String() string {
 func (*JobsCommand_Note) ProtoMessage() {}
 
 func (x *JobsCommand_Note) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5025,7 +5126,7 @@ type JobsCommand_Settled struct {
 
 func (x *JobsCommand_Settled) Reset() {
 	*x = JobsCommand_Settled{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5037,7 +5138,7 @@ func (x *JobsCommand_Settled) String() string {
 func (*JobsCommand_Settled) ProtoMessage() {}
 
 func (x *JobsCommand_Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5078,7 +5179,7 @@ type JobsCommand_HashTags struct {
 
 func (x *JobsCommand_HashTags) Reset() {
 	*x = JobsCommand_HashTags{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5090,7 +5191,7 @@ func (x *JobsCommand_HashTags) String() string {
 func (*JobsCommand_HashTags) ProtoMessage() {}
 
 func (x *JobsCommand_HashTags) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[34]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5130,7 +5231,7 @@ type JobsCommand_Ends struct {
 
 func (x *JobsCommand_Ends) Reset() {
 	*x = JobsCommand_Ends{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5142,7 +5243,7 @@ func (x *JobsCommand_Ends) String() string {
 func (*JobsCommand_Ends) ProtoMessage() {}
 
 func (x *JobsCommand_Ends) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[35]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5176,7 +5277,7 @@ type JobsCommand_Halt struct {
 
 func (x *JobsCommand_Halt) Reset() {
 	*x = JobsCommand_Halt{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[36]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5188,7 +5289,7 @@ func (x *JobsCommand_Halt) String() string {
 func (*JobsCommand_Halt) ProtoMessage() {}
 
 func (x *JobsCommand_Halt) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[36]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5229,7 +5330,7 @@ type Revocable_Obstacle struct {
 
 func (x *Revocable_Obstacle) Reset() {
 	*x = Revocable_Obstacle{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[37]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5241,7 +5342,7 @@ func (x *Revocable_Obstacle) String() string {
 func (*Revocable_Obstacle) ProtoMessage() {}
 
 func (x *Revocable_Obstacle) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[37]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5283,7 +5384,7 @@ type RowDelete_Tag struct {
 
 func (x *RowDelete_Tag) Reset() {
 	*x = RowDelete_Tag{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[38]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5295,7 +5396,7 @@ func (x *RowDelete_Tag) String() string {
 func (*RowDelete_Tag) ProtoMessage() {}
 
 func (x *RowDelete_Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[38]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5350,7 +5451,7 @@ type Erasure_Part struct {
 
 func (x *Erasure_Part) Reset() {
 	*x = Erasure_Part{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[39]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5362,7 +5463,7 @@ func (x *Erasure_Part) String() string {
 func (*Erasure_Part) ProtoMessage() {}
 
 func (x *Erasure_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[39]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5440,7 +5541,7 @@ type DeleteRecord_Rollup struct {
 
 func (x *DeleteRecord_Rollup) Reset() {
 	*x = DeleteRecord_Rollup{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[40]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5452,7 +5553,7 @@ func (x *DeleteRecord_Rollup) String() string {
 func (*DeleteRecord_Rollup) ProtoMessage() {}
 
 func (x *DeleteRecord_Rollup) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[40]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5499,7 +5600,7 @@ type JobResult_Windows struct {
 
 func (x *JobResult_Windows) Reset() {
 	*x = JobResult_Windows{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[41]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5511,7 +5612,7 @@ func (x *JobResult_Windows) String() string {
 func (*JobResult_Windows) ProtoMessage() {}
 
 func (x *JobResult_Windows) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[41]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5551,7 +5652,7 @@ type JobResult_Removal struct {
 
 func (x *JobResult_Removal) Reset() {
 	*x = JobResult_Removal{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[42]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5563,7 +5664,7 @@ func (x *JobResult_Removal) String() string {
 func (*JobResult_Removal) ProtoMessage() {}
 
 func (x *JobResult_Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[42]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5605,7 +5706,7 @@ type JobResult_Pass struct {
 
 func (x *JobResult_Pass) Reset() {
 	*x = JobResult_Pass{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[43]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5617,7 +5718,7 @@ func (x *JobResult_Pass) String() string {
 func (*JobResult_Pass) ProtoMessage() {}
 
 func (x *JobResult_Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[43]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5658,7 +5759,7 @@ type JobResult_Input struct {
 
 func (x *JobResult_Input) Reset() {
 	*x = JobResult_Input{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[44]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5670,7 +5771,7 @@ func (x *JobResult_Input) String() string {
 func (*JobResult_Input) ProtoMessage() {}
 
 func (x *JobResult_Input) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[44]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5725,7 +5826,7 @@ type JobResult_Output struct {
 
 func (x *JobResult_Output) Reset() {
 	*x = JobResult_Output{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[45]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5737,7 +5838,7 @@ func (x *JobResult_Output) String() string {
 func (*JobResult_Output) ProtoMessage() {}
 
 func (x *JobResult_Output) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[45]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5827,7 +5928,7 @@ type Sweep_Pass struct {
 
 func (x *Sweep_Pass) Reset() {
 	*x = Sweep_Pass{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[46]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5839,7 +5940,7 @@ func (x *Sweep_Pass) String() string {
 func (*Sweep_Pass) ProtoMessage() {}
 
 func (x *Sweep_Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[46]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5879,7 +5980,7 @@ type JobsState_Queue struct {
 
 func (x *JobsState_Queue) Reset() {
 	*x = JobsState_Queue{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[47]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5891,7 +5992,7 @@ func (x *JobsState_Queue) String() string {
 func (*JobsState_Queue) ProtoMessage() {}
 
 func (x *JobsState_Queue) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[47]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5931,7 +6032,7 @@ type UndoStep_Extend struct {
 
 func (x *UndoStep_Extend) Reset() {
 	*x = UndoStep_Extend{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[48]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5943,7 +6044,7 @@ func (x *UndoStep_Extend) String() string {
 func (*UndoStep_Extend) ProtoMessage() {}
 
 func (x *UndoStep_Extend) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[48]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5975,7 +6076,7 @@ type UndoStep_Freeze struct {
 
 func (x *UndoStep_Freeze) Reset() {
 	*x = UndoStep_Freeze{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[49]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5987,7 +6088,7 @@ func (x *UndoStep_Freeze) String() string {
 func (*UndoStep_Freeze) ProtoMessage() {}
 
 func (x *UndoStep_Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[49]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6022,7 +6123,7 @@ type UndoStep_Stage struct {
 
 func (x *UndoStep_Stage) Reset() {
 	*x = UndoStep_Stage{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[50]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6034,7 +6135,7 @@ func (x *UndoStep_Stage) String() string {
 func (*UndoStep_Stage) ProtoMessage() {}
 
 func (x *UndoStep_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[50]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6083,7 +6184,7 @@ type UndoStep_Switch struct {
 
 func (x *UndoStep_Switch) Reset() {
 	*x = UndoStep_Switch{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[51]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6095,7 +6196,7 @@ func (x *UndoStep_Switch) String() string {
 func (*UndoStep_Switch) ProtoMessage() {}
 
 func (x *UndoStep_Switch) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[51]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6175,7 +6276,7 @@ type Undone_Table struct {
 
 func (x *Undone_Table) Reset() {
 	*x = Undone_Table{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[52]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6187,7 +6288,7 @@ func (x *Undone_Table) String() string {
 func (*Undone_Table) ProtoMessage() {}
 
 func (x *Undone_Table) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[52]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6256,7 +6357,7 @@ type Undone_Files struct {
 
 func (x *Undone_Files) Reset() {
 	*x = Undone_Files{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[53]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6268,7 +6369,7 @@ func (x *Undone_Files) String() string {
 func (*Undone_Files) ProtoMessage() {}
 
 func (x *Undone_Files) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[53]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6318,7 +6419,7 @@ type Undone_Write struct {
 
 func (x *Undone_Write) Reset() {
 	*x = Undone_Write{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[54]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6330,7 +6431,7 @@ func (x *Undone_Write) String() string {
 func (*Undone_Write) ProtoMessage() {}
 
 func (x *Undone_Write) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[54]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6410,7 +6511,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04Halt\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reasonB\b\n" +
-	"\x06change\"\xec\v\n" +
+	"\x06change\"\xa9\f\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x1e\n" +
@@ -6446,7 +6547,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"addStandby\x12(\n" +
 	"\x0eremove_standby\x18\xd9\x04 \x01(\tH\x00R\rremoveStandby\x121\n" +
 	"\x06revoke\x18\xea\x03 \x01(\v2\x16.keelson.log.v1.UndoneH\x00R\x06revoke\x12\x1d\n" +
-	"\bfinalize\x18\xeb\x03 \x01(\x04H\x00R\bfinalize\x12\x12\n" +
+	"\bfinalize\x18\xeb\x03 \x01(\x04H\x00R\bfinalize\x12;\n" +
+	"\bpatterns\x18\xb4\x06 \x01(\v2\x1c.keelson.log.v1.PatternEditsH\x00R\bpatterns\x12\x12\n" +
 	"\x04into\x18\x0f \x01(\tR\x04into\x12\x14\n" +
 	"\x05index\x18\v \x01(\x04R\x05index\x12\x0e\n" +
 	"\x02at\x18\f \x01(\x03R\x02at\x12\x15\n" +
@@ -6457,7 +6559,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x06record\x18\xe2\x03 \x01(\v2\x1c.keelson.log.v1.DeleteRecordR\x06record\x12\x1d\n" +
 	"\trevocable\x18\xec\x03 \x01(\bR\trevocableB\b\n" +
 	"\x06actionB\v\n" +
-	"\t_if_index\"\xf5\x05\n" +
+	"\t_if_index\"\x89\x06\n" +
 	"\tRevocable\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x122\n" +
@@ -6478,21 +6580,22 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x06undone\x18\x10 \x01(\bR\x06undone\x1a4\n" +
 	"\bObstacle\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04what\x18\x02 \x01(\tR\x04what\"r\n" +
+	"\x04what\x18\x02 \x01(\tR\x04what\"\x85\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_DELETE\x10\x01\x12\r\n" +
 	"\tKIND_DROP\x10\x02\x12\x0f\n" +
 	"\vKIND_REOPEN\x10\x03\x12\x12\n" +
 	"\x0eKIND_RETENTION\x10\x04\x12\x0f\n" +
-	"\vKIND_ROLLUP\x10\x05B\x0f\n" +
+	"\vKIND_ROLLUP\x10\x05\x12\x11\n" +
+	"\rKIND_PATTERNS\x10\x06B\x0f\n" +
 	"\r_written_from\"<\n" +
 	"\x04Span\x12\x19\n" +
 	"\bmin_time\x18\x01 \x01(\x03R\aminTime\x12\x19\n" +
 	"\bmax_time\x18\x02 \x01(\x03R\amaxTime\"6\n" +
 	"\bStriping\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\tR\x03tag\x12\x18\n" +
-	"\astripes\x18\x02 \x01(\x06R\astripes\"\xff\x02\n" +
+	"\astripes\x18\x02 \x01(\x06R\astripes\"\xc9\x03\n" +
 	"\x06Policy\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.keelson.log.v1.JobKindR\x04kind\x12\x12\n" +
 	"\x04keep\x18\x02 \x01(\x03R\x04keep\x12\x12\n" +
@@ -6507,7 +6610,10 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04spec\x18\xbc\x05 \x01(\tR\x04spec\x121\n" +
 	"\adetails\x18\n" +
 	" \x01(\v2\x17.keelson.log.v1.DetailsR\adetails\x12/\n" +
-	"\x06forget\x18\v \x01(\v2\x17.keelson.log.v1.DetailsR\x06forgetB\a\n" +
+	"\x06forget\x18\v \x01(\v2\x17.keelson.log.v1.DetailsR\x06forget\x12&\n" +
+	"\x0einherited_from\x18\xb4\x06 \x01(\tR\rinheritedFrom\x12 \n" +
+	"\vhides_until\x18\xb5\x06 \x01(\x03R\n" +
+	"hidesUntilB\a\n" +
 	"\x05_from\"_\n" +
 	"\aDetails\x12\x1a\n" +
 	"\bintegral\x18\x01 \x03(\tR\bintegral\x12\x16\n" +
@@ -6791,7 +6897,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\r_table_chunks\"A\n" +
 	"\n" +
 	"TableChunk\x123\n" +
-	"\x06tables\x18\x01 \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06tables\"\xbe\t\n" +
+	"\x06tables\x18\x01 \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06tables\"\xfc\t\n" +
 	"\vTableRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
 	"\tretention\x18\x02 \x01(\v2\x16.keelson.log.v1.PolicyR\tretention\x123\n" +
@@ -6823,7 +6929,10 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x06veiled\x18\xeb\x03 \x03(\v2\x17.keelson.log.v1.StretchR\x06veiled\x12\x1b\n" +
 	"\breleased\x18\xec\x03 \x01(\x03R\breleased\x12 \n" +
 	"\vpassed_over\x18\xed\x03 \x01(\bR\n" +
-	"passedOver\"\xd4\x01\n" +
+	"passedOver\x12\x1a\n" +
+	"\bhad_rows\x18\xb4\x06 \x01(\bR\ahadRows\x12 \n" +
+	"\vformer_root\x18\xb5\x06 \x01(\tR\n" +
+	"formerRoot\"\xd4\x01\n" +
 	"\vTableSchema\x12\x18\n" +
 	"\acolumns\x18\x01 \x01(\fR\acolumns\x126\n" +
 	"\vundescribed\x18\x02 \x01(\v2\x14.keelson.log.v1.SpanR\vundescribed\x12%\n" +
@@ -6949,7 +7058,9 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12(\n" +
 	"\x04span\x18\x03 \x01(\v2\x14.keelson.log.v1.SpanR\x04span\x12\x0e\n" +
-	"\x02at\x18\x04 \x01(\x03R\x02at*\xc4\x01\n" +
+	"\x02at\x18\x04 \x01(\x03R\x02at\";\n" +
+	"\fPatternEdits\x12+\n" +
+	"\x05edits\x18\x01 \x03(\v2\x15.keelson.log.v1.OrderR\x05edits*\xc4\x01\n" +
 	"\aJobKind\x12\x18\n" +
 	"\x14JOB_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12JOB_KIND_RETENTION\x10\x01\x12\x13\n" +
@@ -6973,7 +7084,7 @@ func file_keelson_log_v1_jobs_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_log_v1_jobs_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_keelson_log_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_keelson_log_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_keelson_log_v1_jobs_proto_goTypes = []any{
 	(JobKind)(0),                 // 0: keelson.log.v1.JobKind
 	(Revocable_Kind)(0),          // 1: keelson.log.v1.Revocable.Kind
@@ -7010,179 +7121,182 @@ var file_keelson_log_v1_jobs_proto_goTypes = []any{
 	(*UndoStep)(nil),             // 32: keelson.log.v1.UndoStep
 	(*PendingUndo)(nil),          // 33: keelson.log.v1.PendingUndo
 	(*Undone)(nil),               // 34: keelson.log.v1.Undone
-	(*JobsCommand_Copy)(nil),     // 35: keelson.log.v1.JobsCommand.Copy
-	(*JobsCommand_Note)(nil),     // 36: keelson.log.v1.JobsCommand.Note
-	(*JobsCommand_Settled)(nil),  // 37: keelson.log.v1.JobsCommand.Settled
-	(*JobsCommand_HashTags)(nil), // 38: keelson.log.v1.JobsCommand.HashTags
-	(*JobsCommand_Ends)(nil),     // 39: keelson.log.v1.JobsCommand.Ends
-	(*JobsCommand_Halt)(nil),     // 40: keelson.log.v1.JobsCommand.Halt
-	(*Revocable_Obstacle)(nil),   // 41: keelson.log.v1.Revocable.Obstacle
-	(*RowDelete_Tag)(nil),        // 42: keelson.log.v1.RowDelete.Tag
-	(*Erasure_Part)(nil),         // 43: keelson.log.v1.Erasure.Part
-	(*DeleteRecord_Rollup)(nil),  // 44: keelson.log.v1.DeleteRecord.Rollup
-	(*JobResult_Windows)(nil),    // 45: keelson.log.v1.JobResult.Windows
-	(*JobResult_Removal)(nil),    // 46: keelson.log.v1.JobResult.Removal
-	(*JobResult_Pass)(nil),       // 47: keelson.log.v1.JobResult.Pass
-	(*JobResult_Input)(nil),      // 48: keelson.log.v1.JobResult.Input
-	(*JobResult_Output)(nil),     // 49: keelson.log.v1.JobResult.Output
-	(*Sweep_Pass)(nil),           // 50: keelson.log.v1.Sweep.Pass
-	(*JobsState_Queue)(nil),      // 51: keelson.log.v1.JobsState.Queue
-	(*UndoStep_Extend)(nil),      // 52: keelson.log.v1.UndoStep.Extend
-	(*UndoStep_Freeze)(nil),      // 53: keelson.log.v1.UndoStep.Freeze
-	(*UndoStep_Stage)(nil),       // 54: keelson.log.v1.UndoStep.Stage
-	(*UndoStep_Switch)(nil),      // 55: keelson.log.v1.UndoStep.Switch
-	(*Undone_Table)(nil),         // 56: keelson.log.v1.Undone.Table
-	(*Undone_Files)(nil),         // 57: keelson.log.v1.Undone.Files
-	(*Undone_Write)(nil),         // 58: keelson.log.v1.Undone.Write
-	(*Hold)(nil),                 // 59: keelson.log.v1.Hold
-	(*SweptPrefix)(nil),          // 60: keelson.log.v1.SweptPrefix
-	(*Priority)(nil),             // 61: keelson.log.v1.Priority
-	(*Standby)(nil),              // 62: keelson.log.v1.Standby
-	(*Collection)(nil),           // 63: keelson.log.v1.Collection
-	(*Requeued)(nil),             // 64: keelson.log.v1.Requeued
-	(*Adoptions)(nil),            // 65: keelson.log.v1.Adoptions
-	(*Revocation)(nil),           // 66: keelson.log.v1.Revocation
-	(*OriginalsCheck)(nil),       // 67: keelson.log.v1.OriginalsCheck
+	(*PatternEdits)(nil),         // 35: keelson.log.v1.PatternEdits
+	(*JobsCommand_Copy)(nil),     // 36: keelson.log.v1.JobsCommand.Copy
+	(*JobsCommand_Note)(nil),     // 37: keelson.log.v1.JobsCommand.Note
+	(*JobsCommand_Settled)(nil),  // 38: keelson.log.v1.JobsCommand.Settled
+	(*JobsCommand_HashTags)(nil), // 39: keelson.log.v1.JobsCommand.HashTags
+	(*JobsCommand_Ends)(nil),     // 40: keelson.log.v1.JobsCommand.Ends
+	(*JobsCommand_Halt)(nil),     // 41: keelson.log.v1.JobsCommand.Halt
+	(*Revocable_Obstacle)(nil),   // 42: keelson.log.v1.Revocable.Obstacle
+	(*RowDelete_Tag)(nil),        // 43: keelson.log.v1.RowDelete.Tag
+	(*Erasure_Part)(nil),         // 44: keelson.log.v1.Erasure.Part
+	(*DeleteRecord_Rollup)(nil),  // 45: keelson.log.v1.DeleteRecord.Rollup
+	(*JobResult_Windows)(nil),    // 46: keelson.log.v1.JobResult.Windows
+	(*JobResult_Removal)(nil),    // 47: keelson.log.v1.JobResult.Removal
+	(*JobResult_Pass)(nil),       // 48: keelson.log.v1.JobResult.Pass
+	(*JobResult_Input)(nil),      // 49: keelson.log.v1.JobResult.Input
+	(*JobResult_Output)(nil),     // 50: keelson.log.v1.JobResult.Output
+	(*Sweep_Pass)(nil),           // 51: keelson.log.v1.Sweep.Pass
+	(*JobsState_Queue)(nil),      // 52: keelson.log.v1.JobsState.Queue
+	(*UndoStep_Extend)(nil),      // 53: keelson.log.v1.UndoStep.Extend
+	(*UndoStep_Freeze)(nil),      // 54: keelson.log.v1.UndoStep.Freeze
+	(*UndoStep_Stage)(nil),       // 55: keelson.log.v1.UndoStep.Stage
+	(*UndoStep_Switch)(nil),      // 56: keelson.log.v1.UndoStep.Switch
+	(*Undone_Table)(nil),         // 57: keelson.log.v1.Undone.Table
+	(*Undone_Files)(nil),         // 58: keelson.log.v1.Undone.Files
+	(*Undone_Write)(nil),         // 59: keelson.log.v1.Undone.Write
+	(*Hold)(nil),                 // 60: keelson.log.v1.Hold
+	(*SweptPrefix)(nil),          // 61: keelson.log.v1.SweptPrefix
+	(*Priority)(nil),             // 62: keelson.log.v1.Priority
+	(*Standby)(nil),              // 63: keelson.log.v1.Standby
+	(*Collection)(nil),           // 64: keelson.log.v1.Collection
+	(*Requeued)(nil),             // 65: keelson.log.v1.Requeued
+	(*Adoptions)(nil),            // 66: keelson.log.v1.Adoptions
+	(*Revocation)(nil),           // 67: keelson.log.v1.Revocation
+	(*OriginalsCheck)(nil),       // 68: keelson.log.v1.OriginalsCheck
 }
 var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	5,   // 0: keelson.log.v1.JobsCommand.order:type_name -> keelson.log.v1.Order
 	14,  // 1: keelson.log.v1.JobsCommand.intent:type_name -> keelson.log.v1.Intent
 	15,  // 2: keelson.log.v1.JobsCommand.claim:type_name -> keelson.log.v1.Job
 	16,  // 3: keelson.log.v1.JobsCommand.end:type_name -> keelson.log.v1.JobEnd
-	40,  // 4: keelson.log.v1.JobsCommand.halt:type_name -> keelson.log.v1.JobsCommand.Halt
-	39,  // 5: keelson.log.v1.JobsCommand.ends:type_name -> keelson.log.v1.JobsCommand.Ends
-	36,  // 6: keelson.log.v1.JobsCommand.note:type_name -> keelson.log.v1.JobsCommand.Note
+	41,  // 4: keelson.log.v1.JobsCommand.halt:type_name -> keelson.log.v1.JobsCommand.Halt
+	40,  // 5: keelson.log.v1.JobsCommand.ends:type_name -> keelson.log.v1.JobsCommand.Ends
+	37,  // 6: keelson.log.v1.JobsCommand.note:type_name -> keelson.log.v1.JobsCommand.Note
 	32,  // 7: keelson.log.v1.JobsCommand.undo:type_name -> keelson.log.v1.UndoStep
-	35,  // 8: keelson.log.v1.JobsCommand.copy:type_name -> keelson.log.v1.JobsCommand.Copy
-	38,  // 9: keelson.log.v1.JobsCommand.hash_tags:type_name -> keelson.log.v1.JobsCommand.HashTags
+	36,  // 8: keelson.log.v1.JobsCommand.copy:type_name -> keelson.log.v1.JobsCommand.Copy
+	39,  // 9: keelson.log.v1.JobsCommand.hash_tags:type_name -> keelson.log.v1.JobsCommand.HashTags
 	9,   // 10: keelson.log.v1.Order.set:type_name -> keelson.log.v1.Policy
 	0,   // 11: keelson.log.v1.Order.clear:type_name -> keelson.log.v1.JobKind
 	0,   // 12: keelson.log.v1.Order.pause:type_name -> keelson.log.v1.JobKind
 	0,   // 13: keelson.log.v1.Order.resume:type_name -> keelson.log.v1.JobKind
 	11,  // 14: keelson.log.v1.Order.delete:type_name -> keelson.log.v1.RowDelete
-	59,  // 15: keelson.log.v1.Order.hold:type_name -> keelson.log.v1.Hold
-	60,  // 16: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
+	60,  // 15: keelson.log.v1.Order.hold:type_name -> keelson.log.v1.Hold
+	61,  // 16: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
 	7,   // 17: keelson.log.v1.Order.reopen:type_name -> keelson.log.v1.Span
-	48,  // 18: keelson.log.v1.Order.lost:type_name -> keelson.log.v1.JobResult.Input
-	61,  // 19: keelson.log.v1.Order.priority:type_name -> keelson.log.v1.Priority
+	49,  // 18: keelson.log.v1.Order.lost:type_name -> keelson.log.v1.JobResult.Input
+	62,  // 19: keelson.log.v1.Order.priority:type_name -> keelson.log.v1.Priority
 	7,   // 20: keelson.log.v1.Order.vouch:type_name -> keelson.log.v1.Span
 	7,   // 21: keelson.log.v1.Order.left_behind:type_name -> keelson.log.v1.Span
 	34,  // 22: keelson.log.v1.Order.undo:type_name -> keelson.log.v1.Undone
-	62,  // 23: keelson.log.v1.Order.add_standby:type_name -> keelson.log.v1.Standby
+	63,  // 23: keelson.log.v1.Order.add_standby:type_name -> keelson.log.v1.Standby
 	34,  // 24: keelson.log.v1.Order.revoke:type_name -> keelson.log.v1.Undone
-	13,  // 25: keelson.log.v1.Order.record:type_name -> keelson.log.v1.DeleteRecord
-	1,   // 26: keelson.log.v1.Revocable.kind:type_name -> keelson.log.v1.Revocable.Kind
-	9,   // 27: keelson.log.v1.Revocable.policy:type_name -> keelson.log.v1.Policy
-	7,   // 28: keelson.log.v1.Revocable.spans:type_name -> keelson.log.v1.Span
-	25,  // 29: keelson.log.v1.Revocable.before:type_name -> keelson.log.v1.TableRecord
-	27,  // 30: keelson.log.v1.Revocable.standing:type_name -> keelson.log.v1.StandingDelete
-	41,  // 31: keelson.log.v1.Revocable.obstacles:type_name -> keelson.log.v1.Revocable.Obstacle
-	0,   // 32: keelson.log.v1.Policy.kind:type_name -> keelson.log.v1.JobKind
-	10,  // 33: keelson.log.v1.Policy.details:type_name -> keelson.log.v1.Details
-	10,  // 34: keelson.log.v1.Policy.forget:type_name -> keelson.log.v1.Details
-	42,  // 35: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
-	2,   // 36: keelson.log.v1.RowDelete.cut:type_name -> keelson.log.v1.RowDelete.Cut
-	8,   // 37: keelson.log.v1.RowDelete.striping:type_name -> keelson.log.v1.Striping
-	11,  // 38: keelson.log.v1.Erasure.delete:type_name -> keelson.log.v1.RowDelete
-	43,  // 39: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
-	13,  // 40: keelson.log.v1.Erasure.record:type_name -> keelson.log.v1.DeleteRecord
-	44,  // 41: keelson.log.v1.DeleteRecord.rollups:type_name -> keelson.log.v1.DeleteRecord.Rollup
-	15,  // 42: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
-	0,   // 43: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
-	63,  // 44: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
-	8,   // 45: keelson.log.v1.Job.striping:type_name -> keelson.log.v1.Striping
-	17,  // 46: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
-	48,  // 47: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
-	48,  // 48: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
-	49,  // 49: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
-	18,  // 50: keelson.log.v1.JobResult.checkpoint:type_name -> keelson.log.v1.Checkpoint
-	48,  // 51: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
-	46,  // 52: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
-	47,  // 53: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
-	45,  // 54: keelson.log.v1.JobResult.carried:type_name -> keelson.log.v1.JobResult.Windows
-	15,  // 55: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
-	0,   // 56: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
-	8,   // 57: keelson.log.v1.Run.striping:type_name -> keelson.log.v1.Striping
-	50,  // 58: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
-	31,  // 59: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
-	15,  // 60: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
-	19,  // 61: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
-	21,  // 62: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
-	22,  // 63: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
-	51,  // 64: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
-	18,  // 65: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
-	59,  // 66: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
-	64,  // 67: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
-	12,  // 68: keelson.log.v1.JobsState.erasures:type_name -> keelson.log.v1.Erasure
-	27,  // 69: keelson.log.v1.JobsState.standing:type_name -> keelson.log.v1.StandingDelete
-	65,  // 70: keelson.log.v1.JobsState.adoptions:type_name -> keelson.log.v1.Adoptions
-	33,  // 71: keelson.log.v1.JobsState.undo:type_name -> keelson.log.v1.PendingUndo
-	66,  // 72: keelson.log.v1.JobsState.revocations:type_name -> keelson.log.v1.Revocation
-	62,  // 73: keelson.log.v1.JobsState.standbys:type_name -> keelson.log.v1.Standby
-	6,   // 74: keelson.log.v1.JobsState.revocables:type_name -> keelson.log.v1.Revocable
-	12,  // 75: keelson.log.v1.JobsState.hidden_erasures:type_name -> keelson.log.v1.Erasure
-	25,  // 76: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
-	9,   // 77: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
-	11,  // 78: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
-	30,  // 79: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
-	29,  // 80: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
-	30,  // 81: keelson.log.v1.TableRecord.gone:type_name -> keelson.log.v1.Stretch
-	30,  // 82: keelson.log.v1.TableRecord.unchecked:type_name -> keelson.log.v1.Stretch
-	30,  // 83: keelson.log.v1.TableRecord.untouched:type_name -> keelson.log.v1.Stretch
-	28,  // 84: keelson.log.v1.TableRecord.reserved:type_name -> keelson.log.v1.Reservation
-	26,  // 85: keelson.log.v1.TableRecord.schema:type_name -> keelson.log.v1.TableSchema
-	30,  // 86: keelson.log.v1.TableRecord.removals:type_name -> keelson.log.v1.Stretch
-	30,  // 87: keelson.log.v1.TableRecord.texts_unknown:type_name -> keelson.log.v1.Stretch
-	30,  // 88: keelson.log.v1.TableRecord.vouchable:type_name -> keelson.log.v1.Stretch
-	30,  // 89: keelson.log.v1.TableRecord.veiled:type_name -> keelson.log.v1.Stretch
-	7,   // 90: keelson.log.v1.TableSchema.undescribed:type_name -> keelson.log.v1.Span
-	11,  // 91: keelson.log.v1.StandingDelete.delete:type_name -> keelson.log.v1.RowDelete
-	30,  // 92: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
-	9,   // 93: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
-	30,  // 94: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
-	30,  // 95: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
-	30,  // 96: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
-	30,  // 97: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
-	30,  // 98: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
-	30,  // 99: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
-	30,  // 100: keelson.log.v1.RollupRecord.redacted:type_name -> keelson.log.v1.Stretch
-	30,  // 101: keelson.log.v1.RollupRecord.surplus:type_name -> keelson.log.v1.Stretch
-	30,  // 102: keelson.log.v1.RollupRecord.dropped:type_name -> keelson.log.v1.Stretch
-	11,  // 103: keelson.log.v1.RollupRecord.surplus_of:type_name -> keelson.log.v1.RowDelete
-	30,  // 104: keelson.log.v1.RollupRecord.thinned:type_name -> keelson.log.v1.Stretch
-	8,   // 105: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
-	9,   // 106: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
-	9,   // 107: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
-	11,  // 108: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
-	30,  // 109: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
-	30,  // 110: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
-	30,  // 111: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
-	53,  // 112: keelson.log.v1.UndoStep.freeze:type_name -> keelson.log.v1.UndoStep.Freeze
-	54,  // 113: keelson.log.v1.UndoStep.stage:type_name -> keelson.log.v1.UndoStep.Stage
-	55,  // 114: keelson.log.v1.UndoStep.switch:type_name -> keelson.log.v1.UndoStep.Switch
-	52,  // 115: keelson.log.v1.UndoStep.extend:type_name -> keelson.log.v1.UndoStep.Extend
-	3,   // 116: keelson.log.v1.PendingUndo.phase:type_name -> keelson.log.v1.PendingUndo.Phase
-	56,  // 117: keelson.log.v1.Undone.tables:type_name -> keelson.log.v1.Undone.Table
-	58,  // 118: keelson.log.v1.Undone.overtaken:type_name -> keelson.log.v1.Undone.Write
-	67,  // 119: keelson.log.v1.JobsCommand.Note.originals:type_name -> keelson.log.v1.OriginalsCheck
-	37,  // 120: keelson.log.v1.JobsCommand.Note.settled:type_name -> keelson.log.v1.JobsCommand.Settled
-	16,  // 121: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
-	7,   // 122: keelson.log.v1.DeleteRecord.Rollup.kept:type_name -> keelson.log.v1.Span
-	8,   // 123: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
-	25,  // 124: keelson.log.v1.UndoStep.Switch.tables:type_name -> keelson.log.v1.TableRecord
-	12,  // 125: keelson.log.v1.UndoStep.Switch.erasures:type_name -> keelson.log.v1.Erasure
-	27,  // 126: keelson.log.v1.UndoStep.Switch.standing:type_name -> keelson.log.v1.StandingDelete
-	5,   // 127: keelson.log.v1.UndoStep.Switch.order:type_name -> keelson.log.v1.Order
-	57,  // 128: keelson.log.v1.Undone.Table.returned:type_name -> keelson.log.v1.Undone.Files
-	57,  // 129: keelson.log.v1.Undone.Table.withdrawn:type_name -> keelson.log.v1.Undone.Files
-	57,  // 130: keelson.log.v1.Undone.Table.uncovered:type_name -> keelson.log.v1.Undone.Files
-	57,  // 131: keelson.log.v1.Undone.Table.expiring:type_name -> keelson.log.v1.Undone.Files
-	7,   // 132: keelson.log.v1.Undone.Write.span:type_name -> keelson.log.v1.Span
-	133, // [133:133] is the sub-list for method output_type
-	133, // [133:133] is the sub-list for method input_type
-	133, // [133:133] is the sub-list for extension type_name
-	133, // [133:133] is the sub-list for extension extendee
-	0,   // [0:133] is the sub-list for field type_name
+	35,  // 25: keelson.log.v1.Order.patterns:type_name -> keelson.log.v1.PatternEdits
+	13,  // 26: keelson.log.v1.Order.record:type_name -> keelson.log.v1.DeleteRecord
+	1,   // 27: keelson.log.v1.Revocable.kind:type_name -> keelson.log.v1.Revocable.Kind
+	9,   // 28: keelson.log.v1.Revocable.policy:type_name -> keelson.log.v1.Policy
+	7,   // 29: keelson.log.v1.Revocable.spans:type_name -> keelson.log.v1.Span
+	25,  // 30: keelson.log.v1.Revocable.before:type_name -> keelson.log.v1.TableRecord
+	27,  // 31: keelson.log.v1.Revocable.standing:type_name -> keelson.log.v1.StandingDelete
+	42,  // 32: keelson.log.v1.Revocable.obstacles:type_name -> keelson.log.v1.Revocable.Obstacle
+	0,   // 33: keelson.log.v1.Policy.kind:type_name -> keelson.log.v1.JobKind
+	10,  // 34: keelson.log.v1.Policy.details:type_name -> keelson.log.v1.Details
+	10,  // 35: keelson.log.v1.Policy.forget:type_name -> keelson.log.v1.Details
+	43,  // 36: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
+	2,   // 37: keelson.log.v1.RowDelete.cut:type_name -> keelson.log.v1.RowDelete.Cut
+	8,   // 38: keelson.log.v1.RowDelete.striping:type_name -> keelson.log.v1.Striping
+	11,  // 39: keelson.log.v1.Erasure.delete:type_name -> keelson.log.v1.RowDelete
+	44,  // 40: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
+	13,  // 41: keelson.log.v1.Erasure.record:type_name -> keelson.log.v1.DeleteRecord
+	45,  // 42: keelson.log.v1.DeleteRecord.rollups:type_name -> keelson.log.v1.DeleteRecord.Rollup
+	15,  // 43: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
+	0,   // 44: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
+	64,  // 45: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
+	8,   // 46: keelson.log.v1.Job.striping:type_name -> keelson.log.v1.Striping
+	17,  // 47: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
+	49,  // 48: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
+	49,  // 49: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
+	50,  // 50: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
+	18,  // 51: keelson.log.v1.JobResult.checkpoint:type_name -> keelson.log.v1.Checkpoint
+	49,  // 52: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
+	47,  // 53: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
+	48,  // 54: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
+	46,  // 55: keelson.log.v1.JobResult.carried:type_name -> keelson.log.v1.JobResult.Windows
+	15,  // 56: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
+	0,   // 57: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
+	8,   // 58: keelson.log.v1.Run.striping:type_name -> keelson.log.v1.Striping
+	51,  // 59: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
+	31,  // 60: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
+	15,  // 61: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
+	19,  // 62: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
+	21,  // 63: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
+	22,  // 64: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
+	52,  // 65: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
+	18,  // 66: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
+	60,  // 67: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
+	65,  // 68: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
+	12,  // 69: keelson.log.v1.JobsState.erasures:type_name -> keelson.log.v1.Erasure
+	27,  // 70: keelson.log.v1.JobsState.standing:type_name -> keelson.log.v1.StandingDelete
+	66,  // 71: keelson.log.v1.JobsState.adoptions:type_name -> keelson.log.v1.Adoptions
+	33,  // 72: keelson.log.v1.JobsState.undo:type_name -> keelson.log.v1.PendingUndo
+	67,  // 73: keelson.log.v1.JobsState.revocations:type_name -> keelson.log.v1.Revocation
+	63,  // 74: keelson.log.v1.JobsState.standbys:type_name -> keelson.log.v1.Standby
+	6,   // 75: keelson.log.v1.JobsState.revocables:type_name -> keelson.log.v1.Revocable
+	12,  // 76: keelson.log.v1.JobsState.hidden_erasures:type_name -> keelson.log.v1.Erasure
+	25,  // 77: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
+	9,   // 78: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
+	11,  // 79: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
+	30,  // 80: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
+	29,  // 81: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
+	30,  // 82: keelson.log.v1.TableRecord.gone:type_name -> keelson.log.v1.Stretch
+	30,  // 83: keelson.log.v1.TableRecord.unchecked:type_name -> keelson.log.v1.Stretch
+	30,  // 84: keelson.log.v1.TableRecord.untouched:type_name -> keelson.log.v1.Stretch
+	28,  // 85: keelson.log.v1.TableRecord.reserved:type_name -> keelson.log.v1.Reservation
+	26,  // 86: keelson.log.v1.TableRecord.schema:type_name -> keelson.log.v1.TableSchema
+	30,  // 87: keelson.log.v1.TableRecord.removals:type_name -> keelson.log.v1.Stretch
+	30,  // 88: keelson.log.v1.TableRecord.texts_unknown:type_name -> keelson.log.v1.Stretch
+	30,  // 89: keelson.log.v1.TableRecord.vouchable:type_name -> keelson.log.v1.Stretch
+	30,  // 90: keelson.log.v1.TableRecord.veiled:type_name -> keelson.log.v1.Stretch
+	7,   // 91: keelson.log.v1.TableSchema.undescribed:type_name -> keelson.log.v1.Span
+	11,  // 92: keelson.log.v1.StandingDelete.delete:type_name -> keelson.log.v1.RowDelete
+	30,  // 93: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
+	9,   // 94: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
+	30,  // 95: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
+	30,  // 96: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
+	30,  // 97: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
+	30,  // 98: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
+	30,  // 99: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
+	30,  // 100: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
+	30,  // 101: keelson.log.v1.RollupRecord.redacted:type_name -> keelson.log.v1.Stretch
+	30,  // 102: keelson.log.v1.RollupRecord.surplus:type_name -> keelson.log.v1.Stretch
+	30,  // 103: keelson.log.v1.RollupRecord.dropped:type_name -> keelson.log.v1.Stretch
+	11,  // 104: keelson.log.v1.RollupRecord.surplus_of:type_name -> keelson.log.v1.RowDelete
+	30,  // 105: keelson.log.v1.RollupRecord.thinned:type_name -> keelson.log.v1.Stretch
+	8,   // 106: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
+	9,   // 107: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
+	9,   // 108: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
+	11,  // 109: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
+	30,  // 110: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
+	30,  // 111: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
+	30,  // 112: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
+	54,  // 113: keelson.log.v1.UndoStep.freeze:type_name -> keelson.log.v1.UndoStep.Freeze
+	55,  // 114: keelson.log.v1.UndoStep.stage:type_name -> keelson.log.v1.UndoStep.Stage
+	56,  // 115: keelson.log.v1.UndoStep.switch:type_name -> keelson.log.v1.UndoStep.Switch
+	53,  // 116: keelson.log.v1.UndoStep.extend:type_name -> keelson.log.v1.UndoStep.Extend
+	3,   // 117: keelson.log.v1.PendingUndo.phase:type_name -> keelson.log.v1.PendingUndo.Phase
+	57,  // 118: keelson.log.v1.Undone.tables:type_name -> keelson.log.v1.Undone.Table
+	59,  // 119: keelson.log.v1.Undone.overtaken:type_name -> keelson.log.v1.Undone.Write
+	5,   // 120: keelson.log.v1.PatternEdits.edits:type_name -> keelson.log.v1.Order
+	68,  // 121: keelson.log.v1.JobsCommand.Note.originals:type_name -> keelson.log.v1.OriginalsCheck
+	38,  // 122: keelson.log.v1.JobsCommand.Note.settled:type_name -> keelson.log.v1.JobsCommand.Settled
+	16,  // 123: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
+	7,   // 124: keelson.log.v1.DeleteRecord.Rollup.kept:type_name -> keelson.log.v1.Span
+	8,   // 125: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
+	25,  // 126: keelson.log.v1.UndoStep.Switch.tables:type_name -> keelson.log.v1.TableRecord
+	12,  // 127: keelson.log.v1.UndoStep.Switch.erasures:type_name -> keelson.log.v1.Erasure
+	27,  // 128: keelson.log.v1.UndoStep.Switch.standing:type_name -> keelson.log.v1.StandingDelete
+	5,   // 129: keelson.log.v1.UndoStep.Switch.order:type_name -> keelson.log.v1.Order
+	58,  // 130: keelson.log.v1.Undone.Table.returned:type_name -> keelson.log.v1.Undone.Files
+	58,  // 131: keelson.log.v1.Undone.Table.withdrawn:type_name -> keelson.log.v1.Undone.Files
+	58,  // 132: keelson.log.v1.Undone.Table.uncovered:type_name -> keelson.log.v1.Undone.Files
+	58,  // 133: keelson.log.v1.Undone.Table.expiring:type_name -> keelson.log.v1.Undone.Files
+	7,   // 134: keelson.log.v1.Undone.Write.span:type_name -> keelson.log.v1.Span
+	135, // [135:135] is the sub-list for method output_type
+	135, // [135:135] is the sub-list for method input_type
+	135, // [135:135] is the sub-list for extension type_name
+	135, // [135:135] is the sub-list for extension extendee
+	0,   // [0:135] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_jobs_proto_init() }
@@ -7232,6 +7346,7 @@ func file_keelson_log_v1_jobs_proto_init() {
 		(*Order_RemoveStandby)(nil),
 		(*Order_Revoke)(nil),
 		(*Order_Finalize)(nil),
+		(*Order_Patterns)(nil),
 	}
 	file_keelson_log_v1_jobs_proto_msgTypes[2].OneofWrappers = []any{}
 	file_keelson_log_v1_jobs_proto_msgTypes[5].OneofWrappers = []any{}
@@ -7255,7 +7370,7 @@ func file_keelson_log_v1_jobs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_jobs_proto_rawDesc), len(file_keelson_log_v1_jobs_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   55,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

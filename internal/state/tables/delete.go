@@ -1,6 +1,7 @@
 package tables
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -90,7 +91,7 @@ func (v *View) planDelete(table string, d *logpb.RowDelete, files jobs.Lister) (
 	record := &logpb.DeleteRecord{Named: table, Raw: table, MinTime: d.MinTime, MaxTime: d.MaxTime, Shard: d.Shard}
 	var err error
 	if r := v.rollupToDeleteFrom(table, d); r == nil {
-		err = p.beginAtRaw(table)
+		err = cmp.Or(v.checkNotForgotten(table, files), p.beginAtRaw(table))
 	} else if err = p.beginAtRollup(r); err == nil {
 		points := p.reaches[0].points()
 		record.Raw, record.MinTime, record.MaxTime, record.Shard = v.Root(table), points.Min, points.Max, nil
@@ -157,12 +158,37 @@ func (p *deletePlan) spread(named *Tier, points model.Span) error {
 			if beside == link {
 				continue
 			}
+			if err := p.checkSamePoints(named, link, beside, points); err != nil {
+				return err
+			}
 			if err := p.reach(beside, points, p.tellsSeries(beside)); err != nil {
 				return err
 			}
 		}
 		for i := first; i < len(p.reaches); i++ {
 			p.reaches[i].Beside = true
+		}
+	}
+	return nil
+}
+
+// checkSamePoints refuses to spread a delete to a rollup which may count points that the named one does not. Only the executor
+// knows which those of a spec are. The link is the rollup in the named one's chain that has the same source as the one beside.
+func (p *deletePlan) checkSamePoints(named, link, beside *Tier, points model.Span) error {
+	if p.asReleased() {
+		return nil
+	}
+	for narrow := range p.chain(named.Into) {
+		if narrow.Spec != "" && (narrow != link || narrow.Spec != beside.Spec) {
+			for _, r := range slices.AppendSeq([]*Tier{beside}, p.above(beside.Into)) {
+				if p.mayHold(r, r.align(points), p.files) {
+					return model.Refuse(model.Precondition, "rollup %q is made by a spec that %q does not have, and a delete that names one would take the rows of both; "+
+						"delete from %q if that is meant, or drop %[1]q", named.Into, r.Into, p.Root(named.Into))
+				}
+			}
+		}
+		if narrow == link {
+			break
 		}
 	}
 	return nil
@@ -197,6 +223,10 @@ func (p *deletePlan) checkNoneBelow(r *Tier, span model.Span) error {
 		if held, found := p.showsUndropped(p.files, below.Source, r.align(span)); found {
 			return model.Refuse(model.Precondition, "table %q is rolled up from %q, which still has rows at %s; delete from %q, which reaches every rollup above it",
 				r.Into, below.Source, spans.FormatTime(held.Min), p.Root(r.Into))
+		}
+		if held, found := p.shows(p.files, below.Source, r.align(span)); found && !p.asReleased() && !p.restoring {
+			return model.Refuse(model.Precondition, "table %q is rolled up from %q, which keeps its rows at %s so that its drop can be undone, and this delete would take those too; "+
+				"drop %[1]q, delete from %[2]q, or first make that drop final with `keelson job deletes --erase %[4]d`", r.Into, below.Source, spans.FormatTime(held.Min), p.Table(below.Source).droppedAt())
 		}
 	}
 	return nil

@@ -73,6 +73,9 @@ func (s *State) admit(add, remove []model.File, env jobs.Env) error {
 					return model.Refuse(model.Precondition, "file %s cannot be added: %v", files[i].ID, reason)
 				}
 			}
+			if reason := s.admitAfterDrop(&files[i], env); reason != nil {
+				return model.Refuse(model.Precondition, "file %s cannot be added: %v", files[i].ID, reason)
+			}
 			if err := s.checkWaiting(&files[i], env.Catalog); err != nil {
 				return err
 			}
@@ -134,6 +137,7 @@ type door struct {
 	view  *View
 	table string
 	files jobs.Lister
+	now   int64
 	// checkNoOldCopy lists once, however many times a write asks about.
 	checkNoOldCopy func() error
 }
@@ -145,6 +149,9 @@ func (d door) Closed(span model.Span) (model.Span, error) {
 	if part, reason := d.view.closed(d.table, span, d.files); reason != nil {
 		return part, reason
 	}
+	if part, reason := d.view.closedByDrop(d.table, span, span.Min, d.now); reason != nil {
+		return part, reason
+	}
 	return d.view.closedByCleared(d.table, span, d.files)
 }
 
@@ -152,7 +159,8 @@ func (d door) Closed(span model.Span) (model.Span, error) {
 func (v *View) Policy(table string, files jobs.Lister, clock jobs.Clock) model.Policy {
 	t := v.Table(table)
 	checkNoOldCopy := sync.OnceValue(func() error { return v.checkNoOldCopy(table, files) })
-	policy := model.Policy{Cutoff: t.cutoff(clock.Now), Grain: t.Grain, RoundedUntil: v.roundedUntil, StripeTag: t.StripeTag, Origin: t.Origin, Door: door{v, table, files, checkNoOldCopy}}
+	policy := model.Policy{Cutoff: t.cutoff(clock.Now), Grain: t.Grain, RoundedUntil: v.roundedUntil, StripeTag: t.StripeTag, Door: door{v, table, files, clock.Now, checkNoOldCopy}}
+	policy.Origin, policy.DroppedAt = v.originOf(table)
 	policy.Cutoff = max(policy.Cutoff, v.firstCutoff(table, files, clock.Now))
 	policy.Full, policy.Schema = v.checkOriginRoom(table) != nil, v.Table(v.Root(table)).Schema
 	for r := range v.RollupsOf(table) {
@@ -193,6 +201,9 @@ func (s *State) record(add, remove []model.File, env jobs.Env) {
 		if env.TakenBack {
 			s.awaitTakeBack(s.Root(name))
 		}
+		if s.Table(name).formerRoot != "" {
+			s.edit(name).formerRoot = ""
+		}
 		s.noteOldCopy(name, files)
 		s.noteOldWindows(name, files)
 		if r := s.Table(name).Rollup; r != nil && env.TakenBack {
@@ -215,6 +226,9 @@ func (s *State) record(add, remove []model.File, env jobs.Env) {
 		}
 		for i := range files {
 			s.markAbove(&files[i], changeAt(files[i].Span, env), env)
+		}
+		if !hasFiles(env.Catalog, name, model.AllTime()) && s.longestPattern(name) != nil { // Other tables may come and go in any number.
+			s.noteHadRows(name)
 		}
 		s.noteRemoval(name, files, env)
 		s.tidy(name, env)

@@ -45,65 +45,8 @@ func (v *View) guardsAround(tables ...string) (guards []*logpb.Revocable) {
 // obstructedBy returns the guards that could not be undone after a later order, which describe has described.
 func (v *View) obstructedBy(later *logpb.Revocable, reaches []Reach) []*logpb.Revocable {
 	return slices.DeleteFunc(v.guardsAround(later.Table, later.Into), func(guard *logpb.Revocable) bool {
-		switch {
-		case guard.Kind == kindRetention:
-			return !buildsOnRetention(later, guard)
-		case guard.Kind == kindRollup:
-			return !v.buildsOnRollup(later, guard)
-		case dropsRollup(guard):
-			return !buildsOnDroppedRollup(later, guard)
-		default:
-			return !buildsOnMarks(later, reaches, guard)
-		}
+		return !pair{v, guard, later, reaches}.obstructs()
 	})
-}
-
-func buildsOnRetention(later, guard *logpb.Revocable) bool {
-	if later.Kind == kindReopen { // It would have been refused, for a table that keeps nothing there.
-		return later.Spans[0].MinTime < cutoffAt(keepOf(guard.Policy), spans.Plus(guard.At, guard.Window))
-	}
-	return later.Table == guard.Table && (later.Kind == kindRetention || later.Kind == kindDrop)
-}
-
-func (v *View) buildsOnRollup(later, guard *logpb.Revocable) bool {
-	r := v.Table(guard.Into).Rollup
-	switch {
-	case later.Into == guard.Into, later.Kind == kindDrop && slices.Contains(guard.Tables, later.Table):
-		return true
-	case guard.Policy == nil:
-		return later.Table == guard.Into && later.Kind != logpb.Revocable_KIND_UNSPECIFIED
-	}
-	return r != nil && r.Cleared != guard.Cleared && len(later.Spans) > 0 // A cleared rollup has other rules for those.
-}
-
-// buildsOnDroppedRollup holds of every delete. Most then reach the rollup all the same: see dropped.go.
-func buildsOnDroppedRollup(later, guard *logpb.Revocable) bool {
-	source := beforeOf(guard, guard.Table).Rollup.Source
-	switch later.Kind {
-	case kindRetention:
-		return later.Table == guard.Table
-	case kindRollup:
-		return later.Table == guard.Table || later.Policy == nil && slices.Contains(guard.Tables, later.Into)
-	case kindDrop:
-		return slices.Contains([]string{guard.Table, source, guard.Tables[0]}, later.Table)
-	default:
-		return later.Kind == kindDelete || len(later.Spans) > 0
-	}
-}
-
-func buildsOnMarks(later *logpb.Revocable, reaches []Reach, guard *logpb.Revocable) bool {
-	remakes := func(reach Reach) bool {
-		return slices.ContainsFunc(reach.Remade, func(span model.Span) bool { return marks(guard, span) })
-	}
-	switch {
-	case slices.ContainsFunc(later.Spans, func(span *logpb.Span) bool { return marks(guard, spans.Of(span)) }):
-		return true
-	case later.Kind == kindRollup: // A new one has begun with what the guard had left.
-		return later.Policy == nil || later.Cleared
-	case later.Kind == kindDelete:
-		return guard.Kind == kindReopen && slices.ContainsFunc(reaches, remakes)
-	}
-	return later.Kind == kindRetention && guard.Kind == kindDrop && later.Table == guard.Table
 }
 
 // marks reports whether an order has changed what is known of a span.
@@ -180,7 +123,7 @@ func (s *State) noteWrites(files []model.File, env jobs.Env) {
 		guards := s.guardsOf(name)
 		s.noteChange(guards, jobs.HullOf(files).Min)
 		obstructed := slices.DeleteFunc(guards, func(guard *logpb.Revocable) bool {
-			return !slices.ContainsFunc(files, func(f model.File) bool { return wouldRefuse(guard, &f, env) })
+			return !slices.ContainsFunc(files, func(f model.File) bool { return s.wouldRefuse(guard, &f, env) })
 		})
 		if len(obstructed) > 0 {
 			s.obstruct(obstructed, fmt.Sprintf("a change of the files of %q", name), env)
@@ -198,7 +141,7 @@ func (s *State) noteChange(guards []*logpb.Revocable, from int64) {
 }
 
 // wouldRefuse reports whether a file might have been refused, had an order not been given.
-func wouldRefuse(guard *logpb.Revocable, f *model.File, env jobs.Env) bool {
+func (v *View) wouldRefuse(guard *logpb.Revocable, f *model.File, env jobs.Env) bool {
 	hasExpired := func(retention *logpb.Policy) bool {
 		return retention != nil && f.Span.Max < Cutoff(retention, env.Clock.Now)
 	}
@@ -206,12 +149,17 @@ func wouldRefuse(guard *logpb.Revocable, f *model.File, env jobs.Env) bool {
 		return slices.ContainsFunc(before.Rollup.GetFrozen(), func(frozen *logpb.Stretch) bool { return spans.Of(frozen).Overlaps(f.Span) })
 	}
 	switch {
+	case guard.Kind == kindPatterns:
+		return true
 	case guard.Kind == kindRetention:
 		return hasExpired(guard.Policy)
 	case guard.Kind == kindRollup:
 		return guard.Policy != nil && f.Table == guard.Into
 	case !marks(guard, f.Span):
 		return false
+	case guard.Kind == kindDrop && f.Table == guard.Tables[0] && !v.asReleased():
+		_, reason := v.closedBefore(guard, f.Table, f.Span, f.Span.Max, env.Clock.Now)
+		return reason != "" || !dropsRollup(guard) && (model.IsAlias(f.Key) || copiedWindow(guard.Before[0].Origin) > 0)
 	case f.Table != guard.Tables[0], slices.ContainsFunc(guard.Before, isFrozen), len(guard.Standing) > 0:
 		return true
 	}

@@ -27,6 +27,8 @@ func ValidateOrder(order *logpb.Order) error {
 		return garbage.ValidateStandby(action.AddStandby)
 	case *logpb.Order_Revoke:
 		return validateUndo(action.Revoke)
+	case *logpb.Order_Patterns:
+		return validatePatternEdits(action.Patterns.GetEdits())
 	case *logpb.Order_Hold:
 		return garbage.ValidateHold(action.Hold)
 	case *logpb.Order_SweptPrefix:
@@ -80,6 +82,8 @@ func (s *State) takeOrder(order *logpb.Order, env jobs.Env) error {
 		err = s.garbage.RemoveStandby(action.RemoveStandby)
 	case *logpb.Order_Revoke:
 		err = s.revoke(order, env)
+	case *logpb.Order_Patterns:
+		err = s.editPatterns(order, env)
 	case *logpb.Order_Finalize:
 		err = s.finalizeEarly(order, env)
 	case *logpb.Order_ConfirmClock, *logpb.Order_Priority, *logpb.Order_Transferred, *logpb.Order_Removes:
@@ -109,10 +113,17 @@ func (s *State) obey(order *logpb.Order, env jobs.Env) error {
 		return nil
 	}
 	order.Revocable = order.Revocable && env.UndoWindow > 0
-	if order.Revocable && len(s.revocables) >= MaxRevocables && !s.restoring {
-		return model.Refuse(model.Overloaded, "%d orders can still be undone, which is the limit: make this one final with --erase", MaxRevocables)
+	if err := s.checkRoomToUndo(); err != nil && order.Revocable {
+		return err
 	}
 	s.carryOut(order, plan, env)
+	return nil
+}
+
+func (v *View) checkRoomToUndo() error {
+	if len(v.revocables) >= MaxRevocables && !v.restoring {
+		return model.Refuse(model.Overloaded, "%d orders can still be undone, which is the limit: make this one final with --erase", MaxRevocables)
+	}
 	return nil
 }
 
@@ -182,7 +193,9 @@ func (v *View) planErasure(order *logpb.Order, files jobs.Lister) (plan, error) 
 		err = v.checkRoomToErase(reaches, order.Revocable)
 	}
 	return plan{reaches, func(s *State, env jobs.Env) {
-		order.Record = record
+		if order.Record = record; s.IsOccupied(env.Catalog, order.Table) {
+			s.noteHadRows(order.Table)
+		}
 		s.erase(s.newErasure(order.Table, d, order, env), reaches, env)
 	}}, err
 }

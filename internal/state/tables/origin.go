@@ -16,6 +16,9 @@ func (v *View) CheckOrigins(origins map[string]string) error {
 	tables := inOrder(origins)
 	for _, table := range tables {
 		first, named := v.Table(table).Origin, origins[table]
+		if !v.asReleased() && copiedWindow(named) == 0 {
+			first, _ = v.originOf(table)
+		}
 		if first != "" && first != named && (v.level < level.Four || !narrows(named, first) && !narrows(first, named)) {
 			return model.Refuse(model.Precondition, "table %q takes rows from %s, and not from %s", table, first, named)
 		}

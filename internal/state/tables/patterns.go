@@ -59,8 +59,15 @@ func (v *View) MeansPattern(table string, policy *logpb.Policy, files jobs.Liste
 // isUnused is false once a table has anything that a pattern's policies could change or be mixed up with. It leaves the files to its caller.
 // A table that a restore has taken back to before its first rows is unused again, though it is known to have lost some.
 func (t *Table) isUnused() bool {
-	return t == blank || t.Retention == nil && t.Rollup == nil && t.Origin == "" && t.Schema == nil &&
+	return t == blank || t.Retention == nil && t.Rollup == nil && t.Origin == "" && t.Schema == nil && !t.hadRows &&
 		len(t.Targets)+len(t.Deletes)+len(t.guards)+len(t.announced) == 0
+}
+
+// noteHadRows is for a table that is about to lose rows, other than by its drop.
+func (s *State) noteHadRows(table string) {
+	if t := s.Table(table); !s.asReleased() && !t.hadRows && t.Rollup == nil && s.checkRoom(table) == nil {
+		s.edit(table).hadRows = true
+	}
 }
 
 func (v *View) hasPolicy(t *Table) bool {
@@ -91,7 +98,7 @@ func (v *View) patternFor(table string, files jobs.Lister) *Table {
 // beginsAgain reports whether a table with no row and no policy matches a pattern, as one does that is written after its drop.
 func (v *View) beginsAgain(table string, files jobs.Lister) bool {
 	t := v.Table(table)
-	return t != blank && t.Schema == nil && !t.passedOver && !v.hasPolicy(t) && v.longestPattern(table) != nil && !v.IsOccupied(files, table)
+	return t != blank && t.Schema == nil && !t.passedOver && !t.hadRows && !v.hasPolicy(t) && v.longestPattern(table) != nil && !v.IsOccupied(files, table)
 }
 
 // PassedOver reports whether a table began under a pattern that could not give it its policies, and nobody has seen to it since.
@@ -188,7 +195,11 @@ func (s *State) copyChain(heir Heir, env jobs.Env) {
 func (s *State) copyOwn(heir Heir, from *Table, env jobs.Env) {
 	table := heir.rename(from.Name)
 	if from.Retention.GetPattern() {
-		s.setRetention(table, inherited(from.Retention, env), env)
+		own := inherited(from.Retention, env)
+		if !s.asReleased() && env.UndoWindow > 0 {
+			own.InheritedFrom, own.HidesUntil = from.Name, spans.Plus(env.Clock.Now, int64(env.UndoWindow))
+		}
+		s.setRetention(table, own, env)
 	}
 	if from.StripeTag != "" && s.Table(table).StripeTag == "" {
 		s.edit(table).StripeTag = from.StripeTag

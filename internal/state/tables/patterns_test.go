@@ -130,3 +130,103 @@ func BenchmarkANewTableBesideOthers(b *testing.B) {
 		})
 	}
 }
+
+func TestNoPatternTakesATableThatHasBeenEmptied(t *testing.T) {
+	for name, empty := range map[string]func(*planner, model.File){
+		"by a delete": func(p *planner, _ model.File) {
+			p.must(p.delete("solar", model.AllTime()))
+			p.purge("solar")
+		},
+		"by a client": func(p *planner, file model.File) { p.Commit(nil, []model.File{file}) },
+		"by a retention": func(p *planner, _ model.File) {
+			p.expire("solar", time.Hour)
+			p.must(p.order(&logpb.Order{Table: "solar", Action: &logpb.Order_Clear{Clear: jobs.Retention}}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPlanner(t)
+			file := p.add("solar", p.minuteAgo(day))
+			p.must(p.setMarked("s*", keeping(time.Hour)))
+			empty(p, file)
+			p.add("solar", p.minuteAgo(0))
+			p.equal("once it is loaded again", p.chainOf("solar"), "solar")
+			p.equal("it is reported", p.jobs().PassedOver(p.jobs().Table("solar")), false)
+
+			p.must(p.drop("solar"))
+			p.purge("solar")
+			p.add("solar", p.minuteAgo(0))
+			p.equal("after a drop", p.chainOf("solar"), "solar keeps 1h0m0s")
+		})
+	}
+}
+
+// slippedPattern returns a planner with an undo window, and a table whose pattern's short retention has passed its rows.
+func slippedPattern(t *testing.T, earlier time.Duration) (p *planner, slip uint64, rows model.Span) {
+	p = withUndoWindow(t)
+	if earlier > 0 {
+		p.must(p.setMarked("s*", keeping(earlier)))
+	}
+	slip, rows = p.mistake(setting("s*", &logpb.Policy{Kind: jobs.Retention, Keep: int64(time.Minute), Pattern: true})), p.minuteAgo(0)
+	p.Pass(30 * time.Second)
+	p.add("solar", rows)
+	p.Pass(10 * time.Minute)
+	p.equal("the files that may go", p.expirable("solar"), 0)
+	p.veil("solar", rows)
+	return p, slip, rows
+}
+
+func TestAnInheritedRetentionOnlyHidesRowsForAnUndoWindow(t *testing.T) {
+	p, slip, rows := slippedPattern(t, 0)
+	p.finalize(slip)
+	p.equal("the files that may go once the pattern is final", p.expirable("solar"), 0)
+	p.must(p.retain("solar", day))
+	p.equal("the rows are veiled under a longer retention", p.jobs().Table("solar").Veils(rows), false)
+
+	p, _, _ = slippedPattern(t, 0)
+	p.Pass(time.Hour)
+	p.equal("the files that may go after the window", p.expirable("solar"), 1)
+
+	p, _, _ = slippedPattern(t, 0)
+	p.must(p.retain("solar", time.Minute))
+	p.equal("the files that may go once that retention is made final", p.expirable("solar"), 1)
+}
+
+func TestTheUndoOfAPatternsRetentionReachesItsHeirs(t *testing.T) {
+	for earlier, want := range map[time.Duration]string{0: "solar", day: "solar keeps 24h0m0s", time.Second: "solar keeps 1m0s"} {
+		p, slip, rows := slippedPattern(t, earlier)
+		p.equal("the tables that a dry run names", len(p.jobs().Rehearse([]uint64{slip})) == 2, earlier != time.Second)
+		p.must(p.undo(slip))
+		p.equal("the heir", p.chainOf("solar"), want)
+		p.equal("its rows are veiled", p.jobs().Table("solar").Veils(rows), earlier == time.Second)
+	}
+}
+
+func editing(edits ...*logpb.Order) *logpb.Order {
+	return &logpb.Order{Action: &logpb.Order_Patterns{Patterns: &logpb.PatternEdits{Edits: edits}}}
+}
+
+func TestEditsOfPatternsAreMadeAndUndoneAllOrNone(t *testing.T) {
+	p := withUndoWindow(t)
+	p.must(p.setMarked("s*", keeping(9*time.Hour)))
+	p.must(p.setMarked("s*", rollingInto("s*_old", time.Hour)))
+	before, known := p.chainOf("s*"), p.jobs().TableCount()
+	edits := func(last *logpb.Order) *logpb.Order {
+		return editing(setting("s*", rollingInto("s*_1m", time.Minute)), setting("s*_1m", keeping(day)), clearing("s*", "s*_old"), last)
+	}
+	p.refused(p.order(edits(setting("s*_1m", rollingInto("s*_90s", 90*time.Second)))), model.Precondition, "not a multiple")
+	p.refused(p.order(edits(setting("sun", keeping(day)))), model.Invalid, "of a pattern")
+	p.add("a*", p.minuteAgo(0))
+	p.refused(p.order(edits(setting("a*", keeping(day)))), model.Precondition, "has rows")
+	p.equal("after refusals", []any{p.chainOf("s*"), p.jobs().TableCount()}, []any{before, known})
+
+	order := p.mistake(edits(setting("s*", keeping(time.Hour))))
+	p.add("sun", p.minuteAgo(0))
+	p.equal("a new table", p.chainOf("sun"), "sun keeps 1h0m0s > sun_1m keeps 24h0m0s")
+	later := p.mistake(setting("s*_1m", keeping(2*day)))
+	p.refused(p.undo(order), model.Precondition, fmt.Sprintf("keelson undo %d %d", order, later))
+	p.must(p.undo(order, later))
+	p.equal("after the undo", p.chainOf("s*"), before)
+	p.equal("the table that has begun", p.chainOf("sun"), "sun keeps 9h0m0s > sun_1m")
+	p.add("sea", p.minuteAgo(0))
+	p.equal("the next table", p.chainOf("sea"), "sea keeps 9h0m0s > sea_old")
+}

@@ -1,6 +1,7 @@
 package tables
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -113,6 +114,11 @@ func (v *View) planSet(order *logpb.Order, policy *logpb.Policy, files jobs.List
 	return plan{apply: func(s *State, env jobs.Env) {
 		stamp(s, env)
 		policy.Details, policy.Forget = details, nil
+		if r := s.Table(policy.Into).Rollup; r != nil && r.Source == table && !s.asReleased() {
+			if policy.Spec = cmp.Or(policy.Spec, r.Spec); !r.Cleared {
+				policy.From = cmp.Or(policy.From, r.From)
+			}
+		}
 		s.startRollup(table, policy, env)
 	}}, v.checkTarget(table, policy, files)
 }

@@ -118,6 +118,7 @@ func (v *View) planDrop(order *logpb.Order) (plan, error) {
 		t := s.edit(table)
 		t.Retention, t.StripeTag, t.Origin, t.TrustsCompactors, t.ForeignSince, t.announced = nil, "", "", false, 0, nil
 		t.rewroteOriginals, t.removals, t.veiled, t.passedOver = false, nil, spans.Timeline{}, false
+		t.hadRows, t.formerRoot = false, ""
 		s.setSchema(table, nil)
 		s.forgetUnmerged(table)
 		t.dropped = !s.trusting

@@ -98,6 +98,9 @@ func (s *State) RepeatDelete(order *logpb.Order, env jobs.Env) (repeated Repeate
 				s.freeze(s.Table(reach.Table).Rollup, window, env)
 			}
 		}
+		if s.IsOccupied(env.Catalog, table) {
+			s.noteHadRows(table)
+		}
 		repeated = s.noteUnasked(d, p.reaches)
 		stamp(erasure.Delete, env)
 		s.erase(erasure, p.reaches, env)

@@ -201,7 +201,7 @@ func (v *View) RetentionAwaits(t *Table, files jobs.Lister, now time.Time) time.
 
 // overdue is how long ago a row of some time was to expire. Nothing is due before its policy was set, or before it was made.
 func (v *View) overdue(t *Table, row, made int64, now time.Time) time.Duration {
-	due := max(spans.Plus(spans.Window(row, v.ExpiryGrain(t)).Max, t.Retention.Keep), t.Retention.At, t.released, made)
+	due := max(spans.Plus(spans.Window(row, v.ExpiryGrain(t)).Max, t.Retention.Keep), t.Retention.At, t.Retention.HidesUntil, t.released, made)
 	return max(0, now.Sub(time.Unix(0, due)))
 }
 
@@ -238,6 +238,9 @@ func (s *State) landRetention(job *logpb.Job, result *logpb.JobResult, env jobs.
 	rows := s.rowsAt(env.Catalog, job.Table, expired)
 	if err := s.swap(nil, remove, env); err != nil {
 		return err
+	}
+	if len(remove) > 0 {
+		s.noteHadRows(job.Table)
 	}
 	t = s.edit(job.Table)
 	t.expired.Put(spans.Stretch{Span: expired, Index: env.At.Index})

@@ -21,6 +21,10 @@ func (s *State) revert(record *logpb.Revocable, env jobs.Env) {
 	case kindRetention:
 		s.jobs.ForgetPolicy(jobs.Retention, record.Table, "")
 		s.setRetention(record.Table, record.Policy, env)
+		s.revertHeirs(record, env)
+	case kindPatterns:
+		s.restorePatterns(record)
+		s.revertHeirs(record, env)
 	case kindRollup:
 		s.revertRollup(record, env)
 	case kindDrop:
@@ -39,6 +43,9 @@ func (s *State) revertRollup(record *logpb.Revocable, env jobs.Env) {
 		r.Policy, r.Cleared = record.Policy, record.Cleared
 		if keepsMore && !r.Cleared { // Windows may have been made without those details meanwhile.
 			s.makeAgain(r, env)
+		}
+		if keepsMore && !s.asReleased() { // Not all of those are whole, and the rollup may be set again.
+			s.markThinnedDirty(r, env)
 		}
 		return
 	}
@@ -71,6 +78,7 @@ func (s *State) revertDrop(record *logpb.Revocable, env jobs.Env) {
 	}
 	t.dropped, t.unchecked, t.passedOver = was.dropped, was.unchecked, was.passedOver
 	t.StripeTag, t.ForeignSince = cmp.Or(t.StripeTag, was.StripeTag), cmp.Or(was.ForeignSince, t.ForeignSince)
+	t.hadRows, t.formerRoot = t.hadRows || was.hadRows, was.formerRoot
 	t.TrustsCompactors = t.TrustsCompactors || was.TrustsCompactors
 	t.rewroteOriginals, t.removals = was.rewroteOriginals, slices.Concat(was.removals, t.removals)
 	if !narrows(t.Origin, was.Origin) {
@@ -126,10 +134,9 @@ func (t *Table) restore(span model.Span, before *logpb.TableRecord) {
 // markSince makes dirty what a rollup may have missed while an order stood.
 func (s *State) markSince(r *Tier, record *logpb.Revocable, env jobs.Env) {
 	relinked := record.Kind == kindDrop && record.Table == r.Into
-	if relinked { // The orders that thinned them may have been undone meanwhile.
-		for _, thinned := range slices.Collect(r.windows.Thinned().Spans(model.AllTime())) {
-			s.mark(r, changeAt(thinned, env), env)
-		}
+	// The orders that thinned its windows may have been undone meanwhile, when those were frozen or no part of the family.
+	if relinked || s.Table(r.Into).Switched > record.Index && !s.asReleased() {
+		s.markThinnedDirty(r, env)
 	}
 	if record.WrittenFrom == nil {
 		return
@@ -145,6 +152,12 @@ func (s *State) markSince(r *Tier, record *logpb.Revocable, env jobs.Env) {
 				s.markShort(r, short)
 			}
 		}
+	}
+}
+
+func (s *State) markThinnedDirty(r *Tier, env jobs.Env) {
+	for _, thinned := range slices.Collect(r.windows.Thinned().Spans(model.AllTime())) {
+		s.mark(r, changeAt(thinned, env), env)
 	}
 }
 

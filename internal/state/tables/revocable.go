@@ -290,12 +290,20 @@ func (s *State) finalizeStanding(order *logpb.Order, env jobs.Env) {
 	if order.Revocable || order.GetSet().GetKind() != jobs.Retention {
 		return
 	}
-	earlier := s.earlierRetentions(order.Table, env.At.Index)
-	if len(earlier) == 0 {
+	var last uint64
+	if standing := s.Table(order.Table).Retention; onlyHides(standing, env.Clock.Now) {
+		standing = proto.CloneOf(standing)
+		standing.InheritedFrom, standing.HidesUntil, last = "", 0, standing.Index
+		s.edit(order.Table).Retention = standing
+	}
+	if earlier := s.earlierRetentions(order.Table, env.At.Index); len(earlier) > 0 {
+		s.finalize(earlier, env)
+		last = earlier[len(earlier)-1].Index
+	}
+	if last == 0 {
 		return
 	}
-	s.finalize(earlier, env)
-	order.Action = &logpb.Order_Finalize{Finalize: earlier[len(earlier)-1].Index}
+	order.Action = &logpb.Order_Finalize{Finalize: last}
 	s.jobs.RecordOrder(order, env)
 }
 
@@ -370,12 +378,17 @@ func (s *State) close(indexes []uint64, names []string) map[uint64]bool {
 		closed[index] = true
 	}
 	s.revocables, _ = takeOut(s.revocables, indexes, (*logpb.Revocable).GetIndex)
+	s.unguard(names, closed)
+	return closed
+}
+
+// unguard takes some orders off the guards of some tables.
+func (s *State) unguard(names []string, orders map[uint64]bool) {
 	for _, name := range names {
 		if guards := s.Table(name).guards; len(guards) > 0 {
-			s.edit(name).guards = cow.Without(guards, func(index uint64) bool { return closed[index] })
+			s.edit(name).guards = cow.Without(guards, func(index uint64) bool { return orders[index] })
 		}
 	}
-	return closed
 }
 
 // release lets the work on some tables go on that closed orders have held back.

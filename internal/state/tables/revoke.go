@@ -1,8 +1,10 @@
 package tables
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/tidewell-grid/keelson/internal/state/cow"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
@@ -27,6 +29,8 @@ func (v *View) Rehearse(indexes []uint64) (all []Undoing) {
 				undoing.Hidden = spans.Hull(undoing.Hidden, d.Span)
 			}
 			switch record := v.Revocable(index); {
+			case record.Kind == kindPatterns && slices.Contains(record.Tables, name):
+				undoing.Retention = beforeOf(record, name).GetRetention()
 			case record.Table != name:
 			case record.Kind == kindDrop && undoing.Retention == nil:
 				undoing.Retention = beforeOf(record, name).Retention
@@ -39,7 +43,11 @@ func (v *View) Rehearse(indexes []uint64) (all []Undoing) {
 		}
 		all = append(all, undoing)
 	}
-	return all
+	for _, index := range indexes {
+		all = append(all, v.heirsOf(v.Revocable(index))...)
+	}
+	slices.SortStableFunc(all, func(a, b Undoing) int { return cmp.Compare(a.Table, b.Table) })
+	return slices.CompactFunc(all, func(a, b Undoing) bool { return a.Table == b.Table })
 }
 
 // tablesOf returns, in order, those that some revocable orders name, and all that rollups join to them.
@@ -55,7 +63,7 @@ func (v *View) tablesOf(indexes []uint64) (names []string) {
 // revoke takes some orders back, newest first, and turns its own order into the record of that.
 func (s *State) revoke(order *logpb.Order, env jobs.Env) error {
 	indexes := order.GetRevoke().Indexes
-	if err := s.CheckUndo(indexes, env.Catalog); err != nil {
+	if err := s.CheckUndo(indexes, env.Catalog, env.Clock.Now); err != nil {
 		return err
 	}
 	first, names := s.Revocable(indexes[0]), s.tablesOf(indexes)
@@ -64,7 +72,8 @@ func (s *State) revoke(order *logpb.Order, env jobs.Env) error {
 		record := s.Revocable(index)
 		retention := s.Table(record.Table).Retention
 		s.revert(record, env)
-		if record.Kind == kindRetention && keepOf(retention) > keepOf(record.Policy) {
+		shortens := keepOf(retention) > keepOf(s.Table(record.Table).Retention)
+		if shortens && (record.Kind == kindRetention || record.Kind == kindDrop && !s.asReleased()) {
 			s.linger(index, retention)
 		} else {
 			s.close([]uint64{index}, names)
@@ -86,10 +95,15 @@ func (s *State) revoke(order *logpb.Order, env jobs.Env) error {
 	return nil
 }
 
-// linger takes a retention that has been undone in favour of a shorter one. The rows between them are only veiled, until a
-// window after the order would have been final. So this undo too destroys nothing, and to set the longer retention again repairs it.
+// linger takes an order whose undo has ended a retention, which may be nil, in favour of a shorter one. The rows between them are only veiled,
+// until a window after the order would have been final. So this undo too destroys nothing, and to set the longer retention again repairs it.
 func (s *State) linger(index uint64, longer *logpb.Policy) {
 	record := s.amend(index)
+	if record.Kind == kindDrop { // All that is left of it is a change of one table's retention.
+		s.unguard(cow.Without(record.Tables, func(name string) bool { return name == record.Table }), map[uint64]bool{index: true})
+		record.Kind, record.Tables = kindRetention, []string{record.Table}
+		record.Spans, record.Before, record.Standing, record.WrittenFrom = nil, nil, nil, nil
+	}
 	record.Undone, record.Policy, record.Obstacles = true, longer, nil
 	if record.Due != 0 {
 		record.Due = spans.Plus(record.Due, record.Window)
@@ -106,12 +120,15 @@ func (s *State) forgetObstacles(names []string, undone map[uint64]bool) {
 	}
 }
 
-// uncover follows rows coming back into view. It ends the watches and folds of their tables.
+// uncover follows rows coming back into view. It ends the watches and folds of their tables, which are in order.
 func (s *State) uncover(names []string, env jobs.Env) {
 	for _, name := range names {
 		s.edit(name).Switched = env.At.Index
 		s.hidden = append(s.hidden, Hidden{Table: name, Untold: true})
 	}
-	s.doubtSurveys(func(name string) bool { return slices.Contains(names, name) }, env)
+	s.doubtSurveys(func(name string) bool {
+		_, found := slices.BinarySearch(names, name)
+		return found
+	}, env)
 	s.lastSwitch = env.At.Index
 }

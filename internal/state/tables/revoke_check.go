@@ -32,7 +32,7 @@ func validateUndo(undo *logpb.Undone) error {
 }
 
 // CheckUndo returns the refusal that the log would give an undo of some orders.
-func (v *View) CheckUndo(indexes []uint64, files jobs.Lister) error {
+func (v *View) CheckUndo(indexes []uint64, files jobs.Lister, now int64) error {
 	if err := validateUndo(&logpb.Undone{Indexes: indexes}); err != nil {
 		return err
 	}
@@ -49,22 +49,42 @@ func (v *View) CheckUndo(indexes []uint64, files jobs.Lister) error {
 		return err
 	}
 	for _, index := range indexes {
-		if err := v.checkRemakable(v.Revocable(index), indexes, files); err != nil {
-			return err
+		record := v.Revocable(index)
+		if err := v.checkRemakable(record, indexes, files, now); err != nil {
+			return cmp.Or(v.refuseFor(v.veilers(record, indexes, files, now), indexes), err)
+		}
+	}
+	return nil
+}
+
+// veilers returns the changes of retention with which the setting of a new rollup could be undone, since its points would show again.
+func (v *View) veilers(set *logpb.Revocable, undone []uint64, files jobs.Lister, now int64) (obstacles []*logpb.Revocable_Obstacle) {
+	for _, change := range slices.Backward(v.earlierRetentions(set.Table, notFinal)) {
+		if change.Undone || slices.Contains(undone, change.Index) {
+			continue
+		}
+		what := fmt.Sprintf("the retention of %q, which hides points of which %q is the only record", set.Table, set.Into)
+		obstacles, undone = append(obstacles, &logpb.Revocable_Obstacle{Index: change.Index, What: what}), append(slices.Clip(undone), change.Index)
+		if v.checkRemakable(set, undone, files, now) == nil {
+			return obstacles
 		}
 	}
 	return nil
 }
 
 // checkRemakable refuses to take back the setting of a new rollup whose rows could not be made again. They would go at once.
-func (v *View) checkRemakable(record *logpb.Revocable, undone []uint64, files jobs.Lister) error {
+func (v *View) checkRemakable(record *logpb.Revocable, undone []uint64, files jobs.Lister, now int64) error {
 	into := v.Table(record.Into)
-	if record.Kind != kindRollup || record.Policy != nil || into.Rollup == nil {
+	r, _ := v.rollupUnder(record, undone)
+	if record.Kind != kindRollup || record.Policy != nil || r == nil {
 		return nil
 	}
-	r := into.Rollup
 	sole := slices.Collect(r.windows.FrozenWithin(model.AllTime()))
-	sole = slices.AppendSeq(sole, v.Table(r.Source).veiled.Spans(v.uncountedAfter(record, undone)))
+	for veiled := range v.Table(r.Source).veiled.Spans(v.uncountedAfter(record, undone)) {
+		if lost := v.pastAfter(r.Source, undone, now); veiled.Overlaps(lost) {
+			sole = append(sole, spans.Clip(veiled, lost))
+		}
+	}
 	for _, span := range sole {
 		span = r.align(span)
 		for file := range files.Files(model.Selection{Table: r.Into, Span: span}) {
@@ -75,6 +95,20 @@ func (v *View) checkRemakable(record *logpb.Revocable, undone []uint64, files jo
 		}
 	}
 	return nil
+}
+
+// pastAfter returns the span in which a table's veil stays once some orders have been undone.
+func (v *View) pastAfter(table string, undone []uint64, now int64) model.Span {
+	for _, change := range v.earlierRetentions(table, notFinal) {
+		switch {
+		case v.asReleased() || change.Undone || !slices.Contains(undone, change.Index):
+		case keepOf(change.Policy) == forever:
+			return spans.Nowhere
+		default:
+			return spans.Through(spans.Plus(Cutoff(change.Policy, now), -1))
+		}
+	}
+	return model.AllTime()
 }
 
 // uncountedAfter returns the times of a new rollup's source that its target no longer counts once some orders have been undone.
@@ -92,11 +126,14 @@ func (v *View) uncountedAfter(set *logpb.Revocable, undone []uint64) model.Span 
 }
 
 // Blocker says what keeps a revocable order from ever being undone, or returns "".
-func (v *View) Blocker(record *logpb.Revocable, files jobs.Lister) string {
-	if len(record.Obstacles) == 0 && v.checkRemakable(record, v.Table(record.Into).guards, files) != nil {
-		return fmt.Sprintf("rows that only %q has", record.Into)
-	}
+func (v *View) Blocker(record *logpb.Revocable, files jobs.Lister, now int64) string {
 	for undone := []*logpb.Revocable{record}; len(undone) > 0; undone = undone[1:] {
+		switch next := undone[0]; {
+		case next.Kind == kindDrop && v.hasOtherOrigin(next):
+			return fmt.Sprintf("rows from %s in %q", v.Table(next.Table).Origin, next.Table)
+		case next.Kind == kindRollup && v.checkRemakable(next, slices.Concat(v.Table(next.Into).guards, v.Table(next.Table).guards), files, now) != nil:
+			return fmt.Sprintf("rows that only %q has", next.Into)
+		}
 		for _, obstacle := range v.obstaclesOf(undone[0]) {
 			later := v.Revocable(obstacle.Index)
 			if later == nil {
@@ -152,7 +189,8 @@ func (v *View) errNotRevocable(index uint64) error {
 // IsUndoable reports whether an order is of a kind that can be taken back. It is false of nil.
 func IsUndoable(order *logpb.Order) bool {
 	switch order.GetAction().(type) {
-	case *logpb.Order_Delete, *logpb.Order_Drop, *logpb.Order_Reopen, *logpb.Order_Set, *logpb.Order_Clear, *logpb.Order_Pause, *logpb.Order_Resume:
+	case *logpb.Order_Delete, *logpb.Order_Drop, *logpb.Order_Reopen, *logpb.Order_Set, *logpb.Order_Clear, *logpb.Order_Pause, *logpb.Order_Resume,
+		*logpb.Order_Patterns:
 		return true
 	}
 	return false
@@ -167,21 +205,50 @@ func (v *View) supersedes(order uint64, drop *logpb.Revocable) bool {
 func (v *View) checkRevertible(record *logpb.Revocable, undone []uint64) error {
 	switch record.Kind {
 	case kindRollup:
-		if r := v.Table(record.Into).Rollup; r != nil && v.endsCleared(r, undone) && r.Owes() {
-			return model.Refuse(model.Precondition, "rollup %q would be cleared, and has yet to make windows again after a delete or a loss; let them land first", r.Into)
+		r, drop := v.rollupUnder(record, undone)
+		if r == nil || !v.endsCleared(r, undone) || !r.Owes() {
+			return nil
 		}
+		advice := "let them land first"
+		if drop != nil {
+			advice = fmt.Sprintf("undo its drop at index %d by itself, and %s", drop.Index, advice)
+		}
+		return model.Refuse(model.Precondition, "rollup %q would be cleared, and has yet to make windows again after a delete or a loss; %s", r.Into, advice)
 	case kindDrop:
-		was, is := beforeOf(record, record.Table).Origin, v.Table(record.Table).Origin
-		if was != "" && is != "" && was != is && !narrows(was, is) && !narrows(is, was) {
-			return model.Refuse(model.Precondition, "table %q took rows from %s, and since its drop has taken some from %s", record.Table, was, is)
+		if v.hasOtherOrigin(record) {
+			return model.Refuse(model.Precondition, "table %q took rows from %s, and since its drop has taken some from %s",
+				record.Table, beforeOf(record, record.Table).Origin, v.Table(record.Table).Origin)
 		}
 	default:
 	}
 	return nil
 }
 
+// hasOtherOrigin reports whether the undo of a drop would mix rows from two origins.
+func (v *View) hasOtherOrigin(drop *logpb.Revocable) bool {
+	was, is := beforeOf(drop, drop.Table).Origin, v.Table(drop.Table).Origin
+	return was != "" && is != "" && was != is && !narrows(was, is) && !narrows(is, was)
+}
+
+// rollupUnder returns the rollup that the undo of an order about one will meet, which may be nil. If that has been dropped
+// since, and the same undo brings it back, it also returns the drop.
+func (v *View) rollupUnder(record *logpb.Revocable, undone []uint64) (*Tier, *logpb.Revocable) {
+	for _, drop := range v.guardsOf(record.Into) {
+		if dropsRollup(drop) && drop.Table == record.Into && drop.Index > record.Index && slices.Contains(undone, drop.Index) && !v.asReleased() {
+			var was Table
+			was.load(beforeOf(drop, drop.Table))
+			return was.Rollup, drop
+		}
+	}
+	return v.Table(record.Into).Rollup, nil
+}
+
+// beforeOf returns nil for a table that an order has not kept.
 func beforeOf(record *logpb.Revocable, table string) *logpb.TableRecord {
-	return record.Before[slices.IndexFunc(record.Before, func(t *logpb.TableRecord) bool { return t.Name == table })]
+	if place := slices.IndexFunc(record.Before, func(t *logpb.TableRecord) bool { return t.Name == table }); place >= 0 {
+		return record.Before[place]
+	}
+	return nil
 }
 
 // endsCleared reports whether a rollup is cleared once some orders have been undone.

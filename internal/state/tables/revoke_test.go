@@ -63,7 +63,9 @@ func TestAnUndoThatShortensARetentionDestroysNothingForAnotherWindow(t *testing.
 
 func TestAnOrderIsBlockedOnlyByWhatCannotBeUndone(t *testing.T) {
 	p := withUndoWindow(t)
-	blocker := func(index uint64) string { return p.jobs().Blocker(p.jobs().Revocable(index), p.State.View()) }
+	blocker := func(index uint64) string {
+		return p.jobs().Blocker(p.jobs().Revocable(index), p.State.View(), p.Now.UnixNano())
+	}
 	first := p.mistake(&logpb.Order{Table: "raw", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Retention, Keep: int64(day)}}})
 	drop := p.mistake(&logpb.Order{Table: "raw", Action: &logpb.Order_Drop{Drop: p.ID().Bytes()}})
 	p.equal("before a drop that can be undone", blocker(first), "")

@@ -42,14 +42,20 @@ func (v *View) shows(files jobs.Lister, table string, span model.Span) (model.Sp
 	return model.Span{}, false
 }
 
-// showsUndropped is shows, without the rows of a drop that can still be undone. Those keep nobody from using the table's name.
-func (v *View) showsUndropped(files jobs.Lister, table string, span model.Span) (model.Span, bool) {
-	t, dropped := v.Table(table), uint64(0)
+// droppedAt returns the index of the table's last drop that can still be undone, or zero.
+func (t *Table) droppedAt() (index uint64) {
 	for _, shield := range t.shields(model.AllTime()) {
 		if shield.Span == model.AllTime() {
-			dropped = shield.Index
+			index = shield.Index
 		}
 	}
+	return index
+}
+
+// showsUndropped is shows, without the rows of a drop that can still be undone. Those keep nobody from using the table's name.
+func (v *View) showsUndropped(files jobs.Lister, table string, span model.Span) (model.Span, bool) {
+	t := v.Table(table)
+	dropped := t.droppedAt()
 	if dropped == 0 {
 		return v.shows(files, table, span)
 	}

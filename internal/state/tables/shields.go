@@ -32,6 +32,19 @@ func (s *State) noteLanding(r *Tier, span model.Span, env jobs.Env) {
 	if hidden, order := source.revocablyHidden(env.Catalog, span); order != 0 {
 		s.windowsOf(r).Thin(hidden, order)
 	}
+	for _, order := range s.forgettings(r) {
+		s.windowsOf(r).Thin(span, order)
+	}
+}
+
+// forgettings returns, oldest first, the revocable orders before which a rollup kept details that it now lacks.
+func (v *View) forgettings(r *Tier) (orders []uint64) {
+	for _, guard := range v.guardsOf(r.Into) {
+		if guard.Into == r.Into && hasMore(guard.Policy.GetDetails(), r.Details) && !v.asReleased() {
+			orders = append(orders, guard.Index)
+		}
+	}
+	return orders
 }
 
 // revocablyHidden returns the part of a span in which revocable deletes may hide rows of the table, and the last of those.
@@ -52,13 +65,16 @@ func (t *Table) revocablyHidden(files jobs.Lister, span model.Span) (hidden mode
 	return hidden, last
 }
 
-// oldestHidingBelow returns the index of the first revocable delete in any table that a rollup is made from.
+// oldestHidingBelow returns the index of the first revocable order that keeps rows or details from a rollup, anywhere in its chain.
 func (v *View) oldestHidingBelow(r *Tier) uint64 {
 	oldest := uint64(notFinal)
 	for below := range v.chain(r.Into) {
 		deletes := v.Table(below.Source).Deletes
 		if i := slices.IndexFunc(deletes, func(d PendingDelete) bool { return d.Revocable }); i >= 0 {
 			oldest = min(oldest, deletes[i].Index)
+		}
+		if orders := v.forgettings(below); len(orders) > 0 {
+			oldest = min(oldest, orders[0])
 		}
 	}
 	return oldest

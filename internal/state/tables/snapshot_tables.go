@@ -31,6 +31,7 @@ func (t *Table) proto() *logpb.TableRecord {
 		Unchecked: t.unchecked.Proto(), Untouched: t.untouched.Proto(), AwaitsTakeBack: t.awaitsTakeBack,
 		RewroteOriginals: t.rewroteOriginals, Removals: t.removals, OldCopy: t.oldCopy, TextsUnknown: t.textsUnknown.Proto(),
 		Guards: t.guards, Veiled: t.veiled.Proto(), Released: t.released, Vouchable: t.vouchable.Proto(), PassedOver: t.passedOver,
+		HadRows: t.hadRows, FormerRoot: t.formerRoot,
 	}
 	for _, id := range t.announced {
 		stored.Announced = append(stored.Announced, id[:])
@@ -96,6 +97,7 @@ func (t *Table) load(stored *logpb.TableRecord) {
 	t.dropped, t.awaitsTakeBack, t.Switched = stored.Dropped, stored.AwaitsTakeBack, stored.Switched
 	t.rewroteOriginals, t.removals = stored.RewroteOriginals, stored.Removals
 	t.oldCopy, t.passedOver = stored.OldCopy, stored.PassedOver
+	t.hadRows, t.formerRoot = stored.HadRows, stored.FormerRoot
 	t.textsUnknown.Load(stored.TextsUnknown)
 	t.vouchable.Load(stored.Vouchable)
 	t.guards, t.released = stored.Guards, stored.Released

@@ -30,6 +30,10 @@ type Table struct {
 	Schema *model.Schema
 	// passedOver is set if the table began under a pattern that could not give it its policies. See PassedOver.
 	passedOver bool
+	// hadRows keeps a pattern from taking the table for new once it has been emptied. Only a drop ends that.
+	hadRows bool
+	// formerRoot names the raw table of the cleared rollup that tidy has forgotten, until this one is used again.
+	formerRoot string
 	// TrustsCompactors lets a merge land that no writer can check.
 	TrustsCompactors bool
 	// ForeignSince is the index at which the ingest right began the table with a file that the writers cannot read, or zero.
@@ -142,8 +146,14 @@ func (s *State) tidy(name string, env jobs.Env) {
 	if (t.Rollup != nil || t.expired.Len() > 0 || t.Schema != nil || t.Switched != 0 || t.rewroteOriginals || t.passedOver || t.textsUnknown.Len() > 0) && hasFiles(env.Catalog, name, model.AllTime()) {
 		return
 	}
-	if s.unlink(name, env); unused {
-		s.setSchema(name, nil)
+	s.noteFormerRoot(t, env.Catalog)
+	if s.unlink(name, env); !unused {
+		return
+	}
+	s.setSchema(name, nil)
+	if t = s.Table(name); t.hadRows || t.formerRoot != "" {
+		*s.edit(name) = Table{Name: t.Name, hadRows: t.hadRows, formerRoot: t.formerRoot}
+	} else {
 		s.tables.Delete(name)
 	}
 }

@@ -131,10 +131,11 @@ func (s *State) windowsOf(r *Tier) *windows.Record { return &s.edit(r.Into).Roll
 // link makes a table the target of a new rollup.
 func (s *State) link(source string, policy *logpb.Policy) *Tier {
 	from := s.edit(source)
+	from.formerRoot = ""
 	i, _ := slices.BinarySearch(from.Targets, policy.Into)
 	from.Targets = slices.Insert(slices.Clone(from.Targets), i, policy.Into)
 	into := s.edit(policy.Into)
-	into.gone, into.unchecked, into.dropped = spans.Timeline{}, spans.Timeline{}, false
+	into.gone, into.unchecked, into.dropped, into.formerRoot = spans.Timeline{}, spans.Timeline{}, false, ""
 	into.Rollup, into.Grain = &Tier{Policy: policy, Source: source, windows: windows.New(policy.Window)}, time.Duration(policy.Window)
 	return into.Rollup
 }

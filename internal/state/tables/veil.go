@@ -16,16 +16,24 @@ import (
 
 // spared returns the spans of a table that its retention must not destroy.
 func (v *View) spared(t *Table, now int64) (spared spans.Timeline) {
-	if len(v.revocables) == 0 || t.Retention == nil {
+	if t.Retention == nil || len(v.revocables) == 0 && !onlyHides(t.Retention, now) {
 		return spared
 	}
-	past := v.touched(t, v.Past(t, t.Retention, now))
-	spare := func(parts iter.Seq[model.Span]) {
-		for part := range parts {
-			spared.Add(v.touched(t, part))
+	// A window that may be made again needs all of its rows, also if its rollup is cleared for now.
+	var waiting []string
+	for r := range v.RollupsOf(t.Name) {
+		if r.Cleared && v.clearingOf(r) != nil && !v.asReleased() {
+			waiting = append(waiting, r.Into)
 		}
 	}
-	if keep := v.Keep(t); keep > t.Retention.Keep {
+	widen := func(span model.Span) model.Span { return spans.Hull(v.touched(t, span), v.alignToAll(waiting, span)) }
+	past := widen(v.Past(t, t.Retention, now))
+	spare := func(parts iter.Seq[model.Span]) {
+		for part := range parts {
+			spared.Add(widen(part))
+		}
+	}
+	if keep := v.Keep(t, now); keep > t.Retention.Keep {
 		spared.Add(model.Span{Min: cutoffAt(keep, now), Max: math.MaxInt64})
 	}
 	for _, guard := range v.guardsOf(v.Root(t.Name)) {
@@ -35,7 +43,7 @@ func (v *View) spared(t *Table, now int64) (spared spans.Timeline) {
 	}
 	for _, r := range slices.AppendSeq(slices.Collect(v.RollupsOf(t.Name)), v.chain(t.Name)) {
 		spare(r.windows.Thinned().Spans(past))
-		if v.mayBeUncleared(r) {
+		if v.mayBeUncleared(r) || len(waiting) > 0 && r.Source != t.Name {
 			spare(r.windows.Dirty().Spans(past))
 		}
 	}
@@ -59,10 +67,22 @@ func cutoffAt(keep, now int64) int64 {
 	return spans.Plus(now, -keep)
 }
 
+// onlyHides reports whether a retention came from a pattern less than an undo window ago. Nobody has ordered it for its table,
+// so it gets the time to be mended that an order would have. It is false of nil.
+func onlyHides(retention *logpb.Policy, now int64) bool {
+	return retention.GetHidesUntil() != 0 && now < retention.HidesUntil
+}
+
 // Keep returns the longest of a table's retention, which must be set, and of those that an undo could bring back.
-func (v *View) Keep(t *Table) int64 {
+func (v *View) Keep(t *Table, now int64) int64 {
+	if onlyHides(t.Retention, now) {
+		return forever
+	}
 	keep := t.Retention.Keep
 	for _, change := range v.earlierRetentions(t.Name, notFinal) {
+		if onlyHides(change.Policy, now) {
+			return forever
+		}
 		keep = max(keep, keepOf(change.Policy))
 	}
 	return keep
@@ -127,13 +147,18 @@ func (s *State) veil(table string, env jobs.Env) (veiled bool) {
 
 // setRetention takes a policy that may be nil. The veiled rows that it keeps show again, and so do all if it is paused.
 func (s *State) setRetention(table string, policy *logpb.Policy, env jobs.Env) {
+	if s.replaceRetention(table, policy, env) {
+		s.uncover([]string{table}, env)
+	}
+}
+
+// replaceRetention is setRetention for a caller that uncovers the table, if it reports that rows show again.
+func (s *State) replaceRetention(table string, policy *logpb.Policy, env jobs.Env) (lifted bool) {
 	t, kept := s.edit(table), model.AllTime()
 	if t.Retention = policy; keepOf(policy) != forever {
 		kept.Min = spans.Plus(s.Past(t, policy, env.Clock.Now).Max, 1)
 	}
-	if len(t.veiled.Cut(kept)) > 0 {
-		s.uncover([]string{table}, env)
-	}
+	return len(t.veiled.Cut(kept)) > 0
 }
 
 // Veils reports whether the table's veil overlaps a span.

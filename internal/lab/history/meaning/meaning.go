@@ -207,6 +207,8 @@ type Model struct {
 	// reprieves is by index. veils is set if an order could be undone at any time since the last look, and hadRevocable if one can now.
 	reprieves           map[uint64]reprieve
 	veils, hadRevocable bool
+	// beforeDrops holds the model as it was before each drop that can be undone, by index.
+	beforeDrops map[uint64]*Model
 	// widenings counts the deletes that were allowed to widen.
 	widenings int
 	// now is the time of the last sight, and skew how far the writers' clocks are from it.

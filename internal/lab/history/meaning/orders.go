@@ -185,6 +185,14 @@ func (m *Model) SetRollup(into string, r Rollup) error {
 	return nil
 }
 
+// StartOf returns the start that a rollup of a source keeps if it is set with none.
+func (m *Model) StartOf(into, source string) Time {
+	if t := m.tables[into]; t != nil && t.Source == source && t.filling != Cleared {
+		return t.From
+	}
+	return Always
+}
+
 func (m *Model) checkRollup(source, t *table, window time.Duration) error {
 	switch {
 	case slices.Contains(m.downward(source), t):
@@ -292,6 +300,11 @@ func (m *Model) Reopen(name string, span Span, now Time) error {
 func (m *Model) MustTakeWrite(name string, p Point, now Time) bool {
 	if keep := m.firstKeep(name); keep > 0 && p.Time < now-keep {
 		return false
+	}
+	for _, before := range m.beforeDrops {
+		if !before.MustTakeWrite(name, p, now) {
+			return false
+		}
 	}
 	t := m.table(name)
 	return t.raw() && p.Time >= now-m.keptFor(t) && m.isOpen(t, p, now) && !m.isStoodOn(name, p)

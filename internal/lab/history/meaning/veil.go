@@ -31,12 +31,29 @@ func (m *Model) Reprieve(name string, index uint64) {
 	m.reprieves[index] = r
 }
 
+// MayUndoDrop comes just before the model is told of a drop, which was saved at an index. Until that is final, a table may
+// refuse the points that it could have refused without it.
+func (m *Model) MayUndoDrop(index uint64) {
+	before := m.Clone()
+	before.beforeDrops = nil
+	m.beforeDrops = maps.Clone(m.beforeDrops)
+	if m.beforeDrops == nil {
+		m.beforeDrops = map[uint64]*Model{}
+	}
+	m.beforeDrops[index] = before
+}
+
 // SetRevocable names the orders that can be undone now. It comes before the tables are observed.
 func (m *Model) SetRevocable(indexes []uint64) {
 	m.veils, m.hadRevocable = m.hadRevocable || len(indexes) > 0, len(indexes) > 0
 	m.reprieves = maps.Clone(m.reprieves)
 	maps.DeleteFunc(m.reprieves, func(index uint64, _ reprieve) bool { return !slices.Contains(indexes, index) })
+	m.beforeDrops = maps.Clone(m.beforeDrops)
+	maps.DeleteFunc(m.beforeDrops, func(index uint64, _ *Model) bool { return !slices.Contains(indexes, index) })
 }
+
+// MayVeil follows SetRevocable, while some table's retention is from a pattern and is younger than the undo window.
+func (m *Model) MayVeil() { m.veils, m.hadRevocable = true, true }
 
 // OverlookVeils follows a change of a table's retention at which nobody has looked. It may have lifted any veil.
 func (m *Model) OverlookVeils(name string) {

@@ -1,0 +1,53 @@
+package tables
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// The undo of a pattern's retention reaches the tables that have got it, and have not been given another. It shortens none,
+// since no order could take that back.
+
+// heirsOf returns, in order, what the undo of an order does to such tables.
+func (v *View) heirsOf(change *logpb.Revocable) (heirs []Undoing) {
+	if change.Kind != kindPatterns && (change.Kind != kindRetention || !strings.Contains(change.Table, Wildcard)) {
+		return nil
+	}
+	for t := range v.Tables() {
+		own := t.Retention
+		if own.GetInheritedFrom() == "" || own.Index < change.Index || !slices.Contains(change.Tables, own.InheritedFrom) {
+			continue
+		}
+		earlier := cmp.Or(change.Policy, beforeOf(change, own.InheritedFrom).GetRetention())
+		if keepOf(own) < keepOf(earlier) {
+			heirs = append(heirs, Undoing{Table: t.Name, Retention: earlier, Hidden: model.AllTime()})
+		}
+	}
+	slices.SortFunc(heirs, func(a, b Undoing) int { return cmp.Compare(a.Table, b.Table) })
+	return heirs
+}
+
+func (s *State) revertHeirs(change *logpb.Revocable, env jobs.Env) {
+	var lifted []string
+	for _, heir := range s.heirsOf(change) {
+		var policy *logpb.Policy
+		if heir.Retention != nil {
+			policy = proto.CloneOf(s.Table(heir.Table).Retention)
+			policy.Keep, policy.Paused, policy.Index, policy.At = heir.Retention.Keep, heir.Retention.Paused, env.At.Index, env.Clock.Wall
+		}
+		s.jobs.ForgetPolicy(jobs.Retention, heir.Table, "")
+		if s.replaceRetention(heir.Table, policy, env) {
+			lifted = append(lifted, heir.Table)
+		}
+	}
+	if len(lifted) > 0 {
+		s.uncover(lifted, env)
+	}
+}

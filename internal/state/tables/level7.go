@@ -1,0 +1,36 @@
+package tables
+
+import (
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Level 8 mends rules that writes, ticks and landings follow as well as orders, so no field of one command could carry the change.
+// The raise is the entry that does. Each mended rule asks asReleased, and nothing else in this package knows of that level.
+
+// asReleased reports whether entries must have the effects that they had up to level 7, mistakes included.
+func (v *View) asReleased() bool { return v.level < level.Eight }
+
+// MendOpenOrders follows the raise. It notes what the mended rules would have, of the orders that are still under way.
+func (s *State) MendOpenOrders(env jobs.Env) {
+	dropped := map[string]bool{}
+	for erasure := range s.openBackward() {
+		dropped[erasure.Table] = dropped[erasure.Table] || erasure.Record.GetDrop()
+		if !dropped[erasure.Table] && hasFiles(env.Catalog, erasure.Table, model.AllTime()) {
+			s.noteHadRows(erasure.Table)
+		}
+	}
+	for _, record := range s.revocables {
+		r := s.Table(record.Into).Rollup
+		if r == nil || !hasMore(record.Policy.GetDetails(), r.Details) {
+			continue
+		}
+		if made := filed(env.Catalog, r.Into, model.AllTime()); made != spans.Nowhere { // Any window may have landed since.
+			for open := range r.windows.Frozen().Gaps(r.align(made), r.Window) {
+				s.windowsOf(r).Thin(open, record.Index)
+			}
+		}
+	}
+}

@@ -1,0 +1,15 @@
+# A retention from a pattern could not be undone
+
+**Found** by a tester (a model): `short-retention-of-a-pattern-asks-nothing`.
+
+**How it showed.** `6s` for `6d` on a pattern destroyed the points of new tables, and the undo that the command offered reached none of them.
+
+**Cause.** Only an order opens an undo window, and nobody orders an inherited retention.
+
+**Fix.** An inherited retention only hides rows for its table's first undo window, and names its pattern. The undo of the pattern's retention gives those tables the earlier one, if that is longer.
+
+**Cost.** A new table destroys nothing in its first undo window. Such an undo looks once at every table.
+
+**Not built.** To list the heirs in the record of the pattern's order would copy that list for each new table. A record for each entry that begins tables would let `--erase` on one of them end the window of all. Two fields of the policy need no list.
+
+**Test.** `TestAnInheritedRetentionOnlyHidesRowsForAnUndoWindow`, `TestTheUndoOfAPatternsRetentionReachesItsHeirs`.
