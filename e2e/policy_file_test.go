@@ -38,7 +38,7 @@ func TestAPolicyFileIsAppliedBehindTheGuardRailsAndUndone(t *testing.T) {
 	apply(before).expect(t, 0, "The cluster has the policies of the file")
 	apply("tables: [{name: sun, retention: 1h}]", "--dry-run").expect(t, 0, "~ sun: keep 1h, in place of keep 9d")
 	apply("tables: [{name: sun, retention: 1h, rollups: [{into: wind, window: 1h}]}]").expect(t, 1, "Applied 0 of 2 changes")
-	apply(`tables: [{name: "*", retention: 6m}]`).expect(t, 1, "no undo takes that", "--yes")
+	apply(`tables: [{name: "*", retention: 6m}]`).expect(t, 1, "shorter retention from a pattern", "--yes")
 	apply(`tables: [{name: "*", retention: 7d}, {name: audit}]`, "--yes").expect(t, 1, "would let its points expire")
 	unchanged("refusals")
 

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell-grid/keelson/api"
@@ -49,10 +50,12 @@ func (c *policyApply) Run(ctx context.Context, s *session) error {
 	if err != nil {
 		return unchanged(err)
 	}
-	if err := checkAgainstCluster(ctx, s, listed, file); err != nil {
+	outlook, err := checkAgainstCluster(ctx, s, listed, file)
+	if err != nil {
 		return unchanged(fmt.Errorf("%s: %w", c.File, err))
 	}
 	edits, unlisted := diffPolicies(listed, file)
+	edits = outlook.withPatternsLast(edits)
 	steps := make([]applied, len(edits))
 	for i, edit := range edits {
 		steps[i].policyEdit = edit
@@ -107,7 +110,7 @@ func (c *policyApply) warning(steps []applied) string {
 		"A rollup stops keeping an integral, states or percentiles, which nothing can recover once the points have expired.")
 	warnIf(func(a applied) bool { return len(a.unknown) > 0 }, "A detail names a field that its table lacks. If that is misspelt, nothing can recover it once the points have expired.")
 	warnIf(func(a applied) bool { return a.shortens() && strings.Contains(a.table, wildcard) },
-		"New tables get a shorter retention from a pattern, and no undo takes that from them.")
+		"New tables get a shorter retention from a pattern.")
 	warnIf(func(a applied) bool { return a.phase == clearingPatterns }, "The new tables of a pattern that has no policy left get those of any shorter one.")
 	if c.Erase {
 		warnings = append(warnings, "Its retentions and clearings are final at once, and cannot be undone.")
@@ -115,20 +118,54 @@ func (c *policyApply) warning(steps []applied) string {
 	return strings.Join(warnings, " ")
 }
 
-func (c *policyApply) carryOut(ctx context.Context, s *session, out io.Writer, steps []applied) (err error) {
-	for rest := steps; len(rest) > 0 && err == nil; {
-		end := 1
-		for end < len(rest) && comparePhases(rest[0].policyEdit, rest[end].policyEdit) == 0 {
-			end++
-		}
-		err = eachStep(rest[:end], func(step *applied) error { return step.order(ctx, s, c.Erase) })
-		rest = rest[end:]
+func (c *policyApply) carryOut(ctx context.Context, s *session, out io.Writer, steps []applied) error {
+	first := len(steps)
+	for first > 0 && steps[first-1].ofPattern {
+		first--
+	}
+	err := c.orderEach(ctx, s, steps[:first])
+	if err == nil {
+		err = c.orderTogether(ctx, s, steps[first:])
 	}
 	saved := slices.DeleteFunc(slices.Clone(steps), func(step applied) bool { return step.index == 0 })
 	fmt.Fprintf(out, "Applied %d of %s.\n", len(saved), count(len(steps), "change"))
 	offerUndoOfAll(ctx, s, saved)
 	if err != nil {
 		return fmt.Errorf("%w; once that is mended, the same command makes the changes that are left", err)
+	}
+	return nil
+}
+
+// orderEach makes each edit an order, one phase after another.
+func (c *policyApply) orderEach(ctx context.Context, s *session, steps []applied) (err error) {
+	for len(steps) > 0 && err == nil {
+		end := 1
+		for end < len(steps) && comparePhases(steps[0].policyEdit, steps[end].policyEdit) == 0 {
+			end++
+		}
+		err = eachStep(steps[:end], func(step *applied) error { return step.order(ctx, s, c.Erase) })
+		steps = steps[end:]
+	}
+	return err
+}
+
+// orderTogether makes one order of the edits of patterns, if the cluster takes that.
+func (c *policyApply) orderTogether(ctx context.Context, s *session, steps []applied) error {
+	if len(steps) < 2 || len(steps) > tables.MaxPatternEdits {
+		return c.orderEach(ctx, s, steps)
+	}
+	request := &api.EditPatternsRequest{Id: model.NewID().String(), Erase: c.Erase}
+	for _, step := range steps {
+		request.Edits = append(request.Edits, step.request("", false))
+	}
+	answer, err := call(ctx, s, s.Maintenance.EditPatterns, request)
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return c.orderEach(ctx, s, steps)
+	} else if err != nil {
+		return fmt.Errorf("the patterns: %w", err)
+	}
+	for i := range steps {
+		steps[i].index = answer.Index
 	}
 	return nil
 }
@@ -161,25 +198,37 @@ func (a *applied) rehearse(ctx context.Context, s *session) error {
 	return err
 }
 
-// order is refused if someone has set the policy since it was listed.
 func (a *applied) order(ctx context.Context, s *session, erase bool) (err error) {
-	id, ifIndex, p := model.NewID().String(), new(a.old.GetIndex()), a.wanted
+	id := model.NewID().String()
 	var answer interface{ GetIndex() uint64 }
-	switch {
-	case a.stripe != "":
+	if a.stripe != "" {
 		answer, err = call(ctx, s, s.Maintenance.SetStripe, &api.SetStripeRequest{Id: id, Table: a.table, Tag: a.stripe})
-	case p == nil:
-		answer, err = call(ctx, s, s.Maintenance.ClearPolicy, &api.PolicyRequest{Id: id, Table: a.table, Kind: a.old.Kind, Into: a.old.Into, IfIndex: ifIndex, Erase: erase})
-	case p.Into == "":
-		answer, err = call(ctx, s, s.Maintenance.SetRetention, &api.SetRetentionRequest{Id: id, Table: a.table, Keep: p.Keep, IfIndex: ifIndex, Erase: erase})
-	default:
-		answer, err = call(ctx, s, s.Maintenance.SetRollup, &api.SetRollupRequest{
-			Id: id, Table: a.table, Into: p.Into, Window: p.Window, Delay: p.Delay, From: p.From, Spec: p.Spec, IfIndex: ifIndex,
-			Details: p.Details, Forget: a.forgotten(),
-		})
+	} else if edit := a.request(id, erase); edit.GetClear() != nil {
+		answer, err = call(ctx, s, s.Maintenance.ClearPolicy, edit.GetClear())
+	} else if edit.GetRetention() != nil {
+		answer, err = call(ctx, s, s.Maintenance.SetRetention, edit.GetRetention())
+	} else {
+		answer, err = call(ctx, s, s.Maintenance.SetRollup, edit.GetRollup())
 	}
 	a.index = answer.GetIndex()
 	return err
+}
+
+// request is for an edit of a policy. It is refused if someone has set that since it was listed.
+func (e policyEdit) request(id string, erase bool) *api.EditPatternsRequest_Edit {
+	edit, ifIndex := &api.EditPatternsRequest_Edit{}, new(e.old.GetIndex())
+	switch p := e.wanted; {
+	case p == nil:
+		edit.Change = &api.EditPatternsRequest_Edit_Clear{Clear: &api.PolicyRequest{Id: id, Table: e.table, Kind: e.old.Kind, Into: e.old.Into, IfIndex: ifIndex, Erase: erase}}
+	case p.Into == "":
+		edit.Change = &api.EditPatternsRequest_Edit_Retention{Retention: &api.SetRetentionRequest{Id: id, Table: e.table, Keep: p.Keep, IfIndex: ifIndex, Erase: erase}}
+	default:
+		edit.Change = &api.EditPatternsRequest_Edit_Rollup{Rollup: &api.SetRollupRequest{
+			Id: id, Table: e.table, Into: p.Into, Window: p.Window, Delay: p.Delay, From: p.From, Spec: p.Spec, IfIndex: ifIndex,
+			Details: p.Details, Forget: e.forgotten(),
+		}}
+	}
+	return edit
 }
 
 func printDifference(out io.Writer, steps []applied, unlisted int) {
@@ -240,7 +289,7 @@ func printUndo(out io.Writer, saved []applied) {
 	if len(indexes) == 0 {
 		return
 	}
-	slices.Sort(indexes)
+	indexes = slices.Compact(slices.Sorted(slices.Values(indexes)))
 	var commands []string
 	for len(indexes) > 0 { // The newest come first, since they may build on the others.
 		first := max(0, len(indexes)-tables.MaxUndone)

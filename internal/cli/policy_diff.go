@@ -36,6 +36,8 @@ type policyEdit struct {
 	// Of these three, old is nil for a new policy or a stripe, and wanted for a stripe or a policy to clear.
 	old, wanted *api.Policy
 	stripe      string
+	// ofPattern is set if it changes what new tables get.
+	ofPattern bool
 }
 
 // diffPolicies returns the edits in the order of their phases. It leaves alone the tables that the file does not list, and counts them.

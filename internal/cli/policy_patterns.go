@@ -17,8 +17,8 @@ func (t fileTable) isPattern() bool {
 	return strings.HasSuffix(t.Name, wildcard) && (t.Pattern == nil || *t.Pattern)
 }
 
-// orderPatterns moves the edits of one pattern. A table may begin between any two orders, and keeps what it gets. So that this is
-// never less than both the old patterns and the new would keep, a longer pattern is set before a shorter one, and cleared after it.
+// orderPatterns moves the edits of one pattern, for a cluster that takes them one by one. A table may begin between any two orders, and keeps what it gets.
+// So that this is never less than both the old patterns and the new would keep, a longer pattern is set before a shorter one, and cleared after it.
 func orderPatterns(edits []policyEdit) {
 	for i := range edits {
 		switch e := &edits[i]; {
@@ -33,12 +33,13 @@ func orderPatterns(edits []policyEdit) {
 }
 
 // checkAgainstCluster refuses a file that would not do on this cluster what it seems to say.
-func checkAgainstCluster(ctx context.Context, s *session, listed *api.ListPoliciesResponse, file policyFile) error {
+func checkAgainstCluster(ctx context.Context, s *session, listed *api.ListPoliciesResponse, file policyFile) (outlook, error) {
 	withRows, _, err := s.ListTables(ctx, model.Freshness{Linearizable: true})
 	if err != nil {
-		return explain(err)
+		return outlook{}, explain(err)
 	}
-	return newOutlook(listed, file, withRows).check(file)
+	o := newOutlook(listed, file, withRows)
+	return o, o.check(file)
 }
 
 // outlook is what decides which tables the patterns will reach once a file is applied.
@@ -49,10 +50,12 @@ type outlook struct {
 	begun map[string]bool
 	// patterns holds those that will stand, by the text before the wildcard.
 	patterns map[string]fileTable
+	// sources holds that of each rollup, by its target.
+	sources map[string]string
 }
 
 func newOutlook(listed *api.ListPoliciesResponse, file policyFile, withRows []string) outlook {
-	o := outlook{map[string]bool{}, map[string]bool{}, map[string]fileTable{}}
+	o := outlook{map[string]bool{}, map[string]bool{}, map[string]fileTable{}, map[string]string{}}
 	for _, p := range listed.Policies {
 		o.marked[p.Table] = p.Pattern
 	}
@@ -62,7 +65,7 @@ func newOutlook(listed *api.ListPoliciesResponse, file policyFile, withRows []st
 	all := slices.Concat(policyFileOf(listed).Tables, file.Tables)
 	for _, t := range all {
 		for _, r := range t.Rollups {
-			o.begun[r.Into] = true
+			o.begun[r.Into], o.sources[r.Into] = true, t.Name
 		}
 	}
 	for _, t := range all { // The file's come last, and replace the cluster's.
@@ -90,6 +93,23 @@ func (o outlook) check(file policyFile) error {
 		}
 	}
 	return nil
+}
+
+// withPatternsLast marks the edits of the patterns and of their targets, and moves them behind the others in the order that they have.
+func (o outlook) withPatternsLast(edits []policyEdit) []policyEdit {
+	var others, ofPatterns []policyEdit
+	for _, edit := range edits {
+		root := edit.table
+		for range heightOf(edit.table, o.sources) {
+			root = o.sources[root]
+		}
+		if edit.ofPattern = edit.stripe == "" && o.patterns[strings.TrimSuffix(root, wildcard)].Name == root; edit.ofPattern {
+			ofPatterns = append(ofPatterns, edit)
+		} else {
+			others = append(others, edit)
+		}
+	}
+	return append(others, ofPatterns...)
 }
 
 // withExceptions adds the tables that keep all their points though they match a pattern. On another cluster they would be

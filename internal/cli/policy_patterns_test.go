@@ -1,13 +1,17 @@
 package cli
 
 import (
-	"fmt"
+	"context"
+	"io"
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 )
 
@@ -65,14 +69,34 @@ func TestATableThatBeginsDuringAnApplyKeepsNoLessThanBeforeOrAfter(t *testing.T)
 	}
 }
 
+// patternKeeper takes orders on patterns, and remembers how many edits each had.
+type patternKeeper struct {
+	api.MaintenanceServiceClient
+	orders []int
+}
+
+func (k *patternKeeper) EditPatterns(_ context.Context, req *connect.Request[api.EditPatternsRequest]) (*connect.Response[api.OrderResponse], error) {
+	k.orders = append(k.orders, len(req.Msg.Edits))
+	return connect.NewResponse(&api.OrderResponse{Index: 7}), nil
+}
+
+func (k *patternKeeper) ListOrders(context.Context, *connect.Request[api.ListOrdersRequest]) (*connect.Response[api.ListOrdersResponse], error) {
+	return connect.NewResponse(&api.ListOrdersResponse{}), nil
+}
+
 func TestATableThatBeginsDuringAnApplyGetsAllOfItsPatternOrNothing(t *testing.T) {
-	var wrong error
-	for _, got := range inheritedAtEachStep(policyFile{}, mustRead(t, `tables: [{name: "s*", retention: 1d, rollups: [{into: "s*_1h", window: 1h}]}]`)) {
-		if len(got.Rollups) > 0 && got.Retention == nil {
-			wrong = fmt.Errorf("it gets the rollup of %q, and no retention", got.Name)
-		}
+	listed := listingOf(mustRead(t, `tables: [{name: "old*", retention: 1d}]`))
+	file := mustRead(t, `tables: [{name: "old*"}, {name: "s*", retention: 1d, rollups: [{into: "s*_1h", window: 1h}]}, {name: "s*_1h", retention: 9d}]`)
+	edits, _ := diffPolicies(listed, file)
+	var steps []applied
+	for _, edit := range newOutlook(listed, file, nil).withPatternsLast(edits) {
+		steps = append(steps, applied{policyEdit: edit})
 	}
-	known.Bug(t, wrong)
+	keeper := &patternKeeper{}
+	s := &session{&client.Client{Maintenance: keeper}, &Console{Err: io.Discard}, &remote{Timeout: time.Minute}}
+	if err := new(policyApply).carryOut(t.Context(), s, io.Discard, steps); err != nil || !slices.Equal(keeper.orders, []int{4}) {
+		t.Errorf("the orders had %v edits, and it ended with %v", keeper.orders, err)
+	}
 }
 
 func TestAFileIsRefusedIfAPatternWouldOverruleIt(t *testing.T) {
