@@ -24,7 +24,7 @@ func (v *View) closedByCleared(table string, span model.Span, files jobs.Lister)
 		for part := range r.windows.Dropped().Gaps(r.align(span), r.Window) {
 			if held, found := v.closedIn(r, part, files); found {
 				return spans.Clip(held, span), model.Refuse(model.Precondition,
-					"rollup %q could never count it: its windows %s are frozen, though a rollup is cleared; drop %[1]q with --erase, or set that rollup again and use `keelson policy reopen`",
+					"rollup %q could never count it: its windows %s are frozen, though a rollup is cleared; drop %[1]q, or set that rollup again and use `keelson policy reopen`",
 					r.Into, spans.Format(held))
 			}
 		}
@@ -72,16 +72,16 @@ func (v *View) shortOfRevisions(t *Table, span model.Span, files jobs.Lister) mo
 	return span
 }
 
-// noteFormerRoot is for a table that tidy is about to part from its family.
+// noteFormerRoot is for a table that tidy is about to part from its family. One in which nothing has landed has never had points to name.
 func (s *State) noteFormerRoot(t *Table, files jobs.Lister) {
-	if root := s.Root(t.Name); t.Rollup != nil && !s.asReleased() && s.familyHasFiles(root, files) {
+	if root := s.Root(t.Name); t.Rollup != nil && t.progress[jobs.Rollup] != 0 && !s.asReleased() && s.familyHasFiles(root, files) {
 		s.edit(t.Name).formerRoot = root
 	}
 }
 
 // checkNotForgotten refuses a delete that names such a table. It would reach none of those which still have its points.
 func (v *View) checkNotForgotten(table string, files jobs.Lister) error {
-	if root := v.Table(table).formerRoot; root != "" && v.familyHasFiles(root, files) {
+	if root := v.Table(table).formerRoot; root != "" && !v.restoring && v.familyHasFiles(root, files) {
 		return model.Refuse(model.Precondition, "table %q has no rows, and is no longer a rollup of %q; delete from %[2]q, which reaches every rollup above it", table, root)
 	}
 	return nil
