@@ -201,8 +201,8 @@ func (r *region) checkPromoted(outcome mirror.Outcome, wasCutOff bool) {
 		r.violate(Standby, "a promotion is lossless: %v, and was cut off: %v (%v)", outcome.Lossless, wasCutOff, outcome.Shortfall)
 	case wasCutOff:
 		r.Reached["a promotion gives up the rest"]++
-	case outcome.Source.Index < r.history.waited:
-		r.violate(Standby, "a lossless promotion ends at %d, and entry %d was confirmed as archived", outcome.Source.Index, r.history.waited)
+	case outcome.Source.Index < r.history.confirmed:
+		r.violate(Standby, "a lossless promotion ends at %d, and entry %d was confirmed", outcome.Source.Index, r.history.confirmed)
 	default:
 		r.Reached["a promotion loses nothing"]++
 	}
