@@ -1355,6 +1355,8 @@ type AuditBucketResponse struct {
 	// The keys of absent objects that no live file has, and that a held backup needs.
 	MissingHeldCount uint64   `protobuf:"varint,300,opt,name=missing_held_count,json=missingHeldCount,proto3" json:"missing_held_count,omitempty"`
 	MissingHeld      []string `protobuf:"bytes,301,rep,name=missing_held,json=missingHeld,proto3" json:"missing_held,omitempty"`
+	// The same, with only the key that each file had, and its size if that is known. An adopted file's key is not its object's.
+	MissingHeldFiles []*File `protobuf:"bytes,302,rep,name=missing_held_files,json=missingHeldFiles,proto3" json:"missing_held_files,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1532,6 +1534,13 @@ func (x *AuditBucketResponse) GetMissingHeldCount() uint64 {
 func (x *AuditBucketResponse) GetMissingHeld() []string {
 	if x != nil {
 		return x.MissingHeld
+	}
+	return nil
+}
+
+func (x *AuditBucketResponse) GetMissingHeldFiles() []*File {
+	if x != nil {
+		return x.MissingHeldFiles
 	}
 	return nil
 }
@@ -1753,7 +1762,7 @@ const file_keelson_v1_recovery_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\tR\x04hash\x12!\n" +
 	"\fverdict_hash\x18\x03 \x01(\tR\vverdictHash\"\x14\n" +
-	"\x12AuditBucketRequest\"\xe1\x05\n" +
+	"\x12AuditBucketRequest\"\xa2\x06\n" +
 	"\x13AuditBucketResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x04R\x05files\x12\x18\n" +
@@ -1782,7 +1791,8 @@ const file_keelson_v1_recovery_proto_rawDesc = "" +
 	"\funrecognized\x18\x12 \x03(\tR\funrecognized\x12\x16\n" +
 	"\x06locked\x18\x13 \x03(\tR\x06locked\x12-\n" +
 	"\x12missing_held_count\x18\xac\x02 \x01(\x04R\x10missingHeldCount\x12\"\n" +
-	"\fmissing_held\x18\xad\x02 \x03(\tR\vmissingHeld\"\xfd\x01\n" +
+	"\fmissing_held\x18\xad\x02 \x03(\tR\vmissingHeld\x12?\n" +
+	"\x12missing_held_files\x18\xae\x02 \x03(\v2\x10.keelson.v1.FileR\x10missingHeldFiles\"\xfd\x01\n" +
 	"\x05Audit\x127\n" +
 	"\x06bucket\x18\x01 \x01(\v2\x1f.keelson.v1.AuditBucketResponseR\x06bucket\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x125\n" +
@@ -1875,39 +1885,40 @@ var file_keelson_v1_recovery_proto_depIdxs = []int32{
 	27, // 14: keelson.v1.ListStandbysResponse.read:type_name -> keelson.v1.Read
 	28, // 15: keelson.v1.AuditBucketResponse.missing:type_name -> keelson.v1.File
 	28, // 16: keelson.v1.AuditBucketResponse.wrong_size:type_name -> keelson.v1.File
-	22, // 17: keelson.v1.Audit.bucket:type_name -> keelson.v1.AuditBucketResponse
-	24, // 18: keelson.v1.Audit.replicas:type_name -> keelson.v1.Audit.Replica
-	0,  // 19: keelson.v1.RecoveryService.Backup:input_type -> keelson.v1.BackupRequest
-	3,  // 20: keelson.v1.RecoveryService.HoldBackup:input_type -> keelson.v1.HoldBackupRequest
-	4,  // 21: keelson.v1.RecoveryService.ListBackups:input_type -> keelson.v1.ListBackupsRequest
-	6,  // 22: keelson.v1.RecoveryService.ReleaseBackup:input_type -> keelson.v1.ReleaseBackupRequest
-	7,  // 23: keelson.v1.RecoveryService.CopyFiles:input_type -> keelson.v1.CopyFilesRequest
-	10, // 24: keelson.v1.RecoveryService.AddStandby:input_type -> keelson.v1.AddStandbyRequest
-	11, // 25: keelson.v1.RecoveryService.RemoveStandby:input_type -> keelson.v1.RemoveStandbyRequest
-	12, // 26: keelson.v1.RecoveryService.ListStandbys:input_type -> keelson.v1.ListStandbysRequest
-	14, // 27: keelson.v1.RecoveryService.GetUntaken:input_type -> keelson.v1.GetUntakenRequest
-	16, // 28: keelson.v1.RecoveryService.SetSweptPrefix:input_type -> keelson.v1.SetSweptPrefixRequest
-	17, // 29: keelson.v1.RecoveryService.MarkState:input_type -> keelson.v1.MarkStateRequest
-	19, // 30: keelson.v1.RecoveryService.GetStateHash:input_type -> keelson.v1.GetStateHashRequest
-	21, // 31: keelson.v1.RecoveryService.AuditBucket:input_type -> keelson.v1.AuditBucketRequest
-	1,  // 32: keelson.v1.RecoveryService.Backup:output_type -> keelson.v1.BackupResponse
-	2,  // 33: keelson.v1.RecoveryService.HoldBackup:output_type -> keelson.v1.BackupHold
-	5,  // 34: keelson.v1.RecoveryService.ListBackups:output_type -> keelson.v1.ListBackupsResponse
-	31, // 35: keelson.v1.RecoveryService.ReleaseBackup:output_type -> keelson.v1.OrderResponse
-	9,  // 36: keelson.v1.RecoveryService.CopyFiles:output_type -> keelson.v1.CopyFilesResponse
-	31, // 37: keelson.v1.RecoveryService.AddStandby:output_type -> keelson.v1.OrderResponse
-	31, // 38: keelson.v1.RecoveryService.RemoveStandby:output_type -> keelson.v1.OrderResponse
-	13, // 39: keelson.v1.RecoveryService.ListStandbys:output_type -> keelson.v1.ListStandbysResponse
-	15, // 40: keelson.v1.RecoveryService.GetUntaken:output_type -> keelson.v1.GetUntakenResponse
-	31, // 41: keelson.v1.RecoveryService.SetSweptPrefix:output_type -> keelson.v1.OrderResponse
-	18, // 42: keelson.v1.RecoveryService.MarkState:output_type -> keelson.v1.MarkStateResponse
-	20, // 43: keelson.v1.RecoveryService.GetStateHash:output_type -> keelson.v1.GetStateHashResponse
-	22, // 44: keelson.v1.RecoveryService.AuditBucket:output_type -> keelson.v1.AuditBucketResponse
-	32, // [32:45] is the sub-list for method output_type
-	19, // [19:32] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	28, // 17: keelson.v1.AuditBucketResponse.missing_held_files:type_name -> keelson.v1.File
+	22, // 18: keelson.v1.Audit.bucket:type_name -> keelson.v1.AuditBucketResponse
+	24, // 19: keelson.v1.Audit.replicas:type_name -> keelson.v1.Audit.Replica
+	0,  // 20: keelson.v1.RecoveryService.Backup:input_type -> keelson.v1.BackupRequest
+	3,  // 21: keelson.v1.RecoveryService.HoldBackup:input_type -> keelson.v1.HoldBackupRequest
+	4,  // 22: keelson.v1.RecoveryService.ListBackups:input_type -> keelson.v1.ListBackupsRequest
+	6,  // 23: keelson.v1.RecoveryService.ReleaseBackup:input_type -> keelson.v1.ReleaseBackupRequest
+	7,  // 24: keelson.v1.RecoveryService.CopyFiles:input_type -> keelson.v1.CopyFilesRequest
+	10, // 25: keelson.v1.RecoveryService.AddStandby:input_type -> keelson.v1.AddStandbyRequest
+	11, // 26: keelson.v1.RecoveryService.RemoveStandby:input_type -> keelson.v1.RemoveStandbyRequest
+	12, // 27: keelson.v1.RecoveryService.ListStandbys:input_type -> keelson.v1.ListStandbysRequest
+	14, // 28: keelson.v1.RecoveryService.GetUntaken:input_type -> keelson.v1.GetUntakenRequest
+	16, // 29: keelson.v1.RecoveryService.SetSweptPrefix:input_type -> keelson.v1.SetSweptPrefixRequest
+	17, // 30: keelson.v1.RecoveryService.MarkState:input_type -> keelson.v1.MarkStateRequest
+	19, // 31: keelson.v1.RecoveryService.GetStateHash:input_type -> keelson.v1.GetStateHashRequest
+	21, // 32: keelson.v1.RecoveryService.AuditBucket:input_type -> keelson.v1.AuditBucketRequest
+	1,  // 33: keelson.v1.RecoveryService.Backup:output_type -> keelson.v1.BackupResponse
+	2,  // 34: keelson.v1.RecoveryService.HoldBackup:output_type -> keelson.v1.BackupHold
+	5,  // 35: keelson.v1.RecoveryService.ListBackups:output_type -> keelson.v1.ListBackupsResponse
+	31, // 36: keelson.v1.RecoveryService.ReleaseBackup:output_type -> keelson.v1.OrderResponse
+	9,  // 37: keelson.v1.RecoveryService.CopyFiles:output_type -> keelson.v1.CopyFilesResponse
+	31, // 38: keelson.v1.RecoveryService.AddStandby:output_type -> keelson.v1.OrderResponse
+	31, // 39: keelson.v1.RecoveryService.RemoveStandby:output_type -> keelson.v1.OrderResponse
+	13, // 40: keelson.v1.RecoveryService.ListStandbys:output_type -> keelson.v1.ListStandbysResponse
+	15, // 41: keelson.v1.RecoveryService.GetUntaken:output_type -> keelson.v1.GetUntakenResponse
+	31, // 42: keelson.v1.RecoveryService.SetSweptPrefix:output_type -> keelson.v1.OrderResponse
+	18, // 43: keelson.v1.RecoveryService.MarkState:output_type -> keelson.v1.MarkStateResponse
+	20, // 44: keelson.v1.RecoveryService.GetStateHash:output_type -> keelson.v1.GetStateHashResponse
+	22, // 45: keelson.v1.RecoveryService.AuditBucket:output_type -> keelson.v1.AuditBucketResponse
+	33, // [33:46] is the sub-list for method output_type
+	20, // [20:33] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_recovery_proto_init() }

@@ -74,8 +74,12 @@ func (c *mending) mendFrom(ctx context.Context, cluster, primary string, standby
 
 func lostIn(found *api.AuditBucketResponse) ([]model.File, error) {
 	lost, err := api.ParseFiles("missing", slices.Concat(found.Missing, found.WrongSize))
-	for _, key := range found.MissingHeld {
-		lost = append(lost, model.File{Key: key})
+	for i, key := range found.MissingHeld {
+		file := model.File{Key: key}
+		if i < len(found.MissingHeldFiles) { // A node of an earlier release sends none.
+			file.Key, file.Bytes = found.MissingHeldFiles[i].Key, found.MissingHeldFiles[i].Bytes
+		}
+		lost = append(lost, file)
 	}
 	return lost, err
 }

@@ -114,26 +114,23 @@ func divide(runtime machine.Runtime, files []model.File, width int, isThere func
 	return there, gone, nil
 }
 
-// AbsentHeld returns the keys that backups need and whose objects are absent or cut short. It takes a later view than the inventory's,
-// since a hold may have ended during the listing.
-func (v *Inventory) AbsentHeld(ctx context.Context, store bucket.Store, later *state.View) (keys []string, _ error) {
+// AbsentHeld returns the files that backups need and whose objects are absent or cut short, with only their keys and sizes. It takes a
+// later view than the inventory's, since a hold may have ended during the listing.
+func (v *Inventory) AbsentHeld(ctx context.Context, store bucket.Store, later *state.View) (files []model.File, _ error) {
 	var doubted []model.File
 	for held := range later.Jobs().Needed(jobs.Clock(later.Clock())) {
 		if !v.Sought(held.Key) {
 			continue
 		}
-		switch size := v.Size(held.Key); {
+		switch file, size := (model.File{Key: held.Key, Bytes: held.Burial.GetBytes()}), v.Size(held.Key); {
 		case size == Absent:
-			doubted = append(doubted, model.File{Key: held.Key, Bytes: held.Burial.GetBytes()})
-		case uint64(size) < held.Burial.GetBytes():
-			keys = append(keys, model.ObjectKey(held.Key))
+			doubted = append(doubted, file)
+		case uint64(size) < file.Bytes:
+			files = append(files, file)
 		}
 	}
 	_, gone, err := AskForCopies(ctx, v.runtime, store, doubted)
-	for _, file := range gone {
-		keys = append(keys, model.ObjectKey(file.Key))
-	}
-	return keys, err
+	return append(files, gone...), err
 }
 
 // SizeFor is the Size of a file's object. A seal in its place shows that it has been deleted.

@@ -42,7 +42,7 @@ func TestASmallerUploadAtAHeldOriginalsKeyIsNoDamage(t *testing.T) {
 	named := func() bool {
 		view := r.State.View()
 		inventory := must(audit.Take(t.Context(), machine.System(), store, view, func(bucket.Object) error { return nil }))
-		return slices.Contains(must(inventory.AbsentHeld(t.Context(), store, view)), alias.Object)
+		return slices.ContainsFunc(must(inventory.AbsentHeld(t.Context(), store, view)), func(f model.File) bool { return f.Key == alias.Key() })
 	}
 	if named() {
 		t.Error("it is named, though its version is whole")
@@ -62,8 +62,11 @@ func namesAHeldObjectThatIsCutShort(t *testing.T, of level.Level) bool {
 	return slices.Equal(r.absentHeld(t), []string{cut.Key})
 }
 
-func (r ruin) absentHeld(t *testing.T) []string {
+func (r ruin) absentHeld(t *testing.T) (keys []string) {
 	view := r.State.View()
 	inventory := must(audit.Take(t.Context(), machine.System(), r.store, view, func(bucket.Object) error { return nil }))
-	return must(inventory.AbsentHeld(t.Context(), r.store, view))
+	for _, file := range must(inventory.AbsentHeld(t.Context(), r.store, view)) {
+		keys = append(keys, file.Key)
+	}
+	return keys
 }

@@ -86,7 +86,11 @@ func (r Recovery) AuditBucket(ctx context.Context, _ *connect.Request[api.AuditB
 	if err != nil {
 		return nil, err
 	}
-	res.MissingHeldCount, res.MissingHeld = uint64(len(absentHeld)), absentHeld[:min(len(absentHeld), maxFindings)]
+	res.MissingHeldCount = uint64(len(absentHeld))
+	for _, file := range absentHeld[:min(len(absentHeld), maxFindings)] {
+		res.MissingHeld = append(res.MissingHeld, model.ObjectKey(file.Key))
+		res.MissingHeldFiles = append(res.MissingHeldFiles, &api.File{Key: file.Key, Bytes: file.Bytes})
+	}
 	res.Objects, res.RecognizedCount = inventory.Objects, uint64(len(inventory.Recognized))
 	res.Recognized = inventory.Recognized[:min(len(inventory.Recognized), maxFindings)]
 	res.Locked = inventory.Locked[:min(len(inventory.Locked), maxFindings)]
