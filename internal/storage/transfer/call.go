@@ -39,6 +39,9 @@ type call struct {
 	began    time.Time
 	underWay []*attempt
 	ended    *machine.Queue[*attempt]
+	// moved counts the bytes that had been carried by movedAt.
+	moved   int64
+	movedAt time.Time
 }
 
 // attempt is one request of a call.
@@ -64,7 +67,7 @@ func (c *call) run(ctx context.Context) (bucket.Reply, error) {
 		if !goesOn {
 			return bucket.Reply{}, c.attempts.failure
 		}
-		if err := c.ended.WaitUntil(ctx, wake); err != nil {
+		if err := c.await(ctx, wake); err != nil {
 			return bucket.Reply{}, errors.Join(err, c.attempts.failure)
 		}
 		ended := c.ended.Take()
@@ -85,6 +88,22 @@ func (c *call) run(ctx context.Context) (bucket.Reply, error) {
 			}
 		}
 	}
+}
+
+// await waits until a time, or until a request has ended. It fails once the bytes have stopped for longer than the Store allows.
+func (c *call) await(ctx context.Context, wake time.Time) error {
+	if c.stall == 0 {
+		return c.ended.WaitUntil(ctx, wake)
+	}
+	now := c.runtime.Now()
+	if moved := c.request.Moved.Load(); moved != c.moved || c.movedAt.IsZero() {
+		c.moved, c.movedAt = moved, now
+	}
+	stalled := c.movedAt.Add(c.stall)
+	if !now.Before(stalled) {
+		return context.DeadlineExceeded
+	}
+	return c.ended.WaitUntil(ctx, slices.MinFunc([]time.Time{wake, stalled}, time.Time.Compare))
 }
 
 // awaitWinner returns the request that has landed, if its answer has come or soon does. One that fails its

@@ -35,6 +35,7 @@ type view struct {
 	tries  int
 	steady time.Duration
 	limit  time.Duration
+	stall  time.Duration
 	watch  func(error)
 	newKey func(context.Context) (string, error)
 	lags   func(waited time.Duration) bool
@@ -87,6 +88,13 @@ func (s Store) Steady(interval time.Duration) Store {
 // Within returns a Store that gives up on a call, or on one page of a listing, after so long.
 func (s Store) Within(limit time.Duration) Store {
 	s.view.limit = limit
+	return s.view.store()
+}
+
+// WhileMoving returns a Store that gives up on a call only once its bytes have stopped for so long. On a narrow link a limit on the
+// whole would end every large call, however often it was made.
+func (s Store) WhileMoving(stall time.Duration) Store {
+	s.view.stall = stall
 	return s.view.store()
 }
 
@@ -247,6 +255,9 @@ func (v view) call(ctx context.Context, r bucket.Request) (_ bucket.Reply, doubt
 	c := &call{view: v, request: r, gauge: &v.gauges[v.class][kindOf(r.Op)], attempts: attempts{policy: policyOf(v.class, r)}}
 	limit := v.limit
 	p := &c.attempts.policy
+	if v.stall > 0 {
+		p.timeout = 0
+	}
 	if v.tries > 0 {
 		p.tries, p.throttledTries = v.tries, v.tries
 	}
@@ -263,7 +274,7 @@ func (v view) call(ctx context.Context, r bucket.Request) (_ bucket.Reply, doubt
 			p.delay, c.isSteady = min(max(p.delay, 2*c.gauge.usual.Time()), p.maxDelay), true
 		}
 	case r.Op == bucket.List:
-		limit = cmp.Or(limit, timers.SlowestListing)
+		limit = cmp.Or(limit, v.stall, timers.SlowestListing)
 	case r.Op == bucket.Create:
 		p.early = c.earlyDelay()
 	}
