@@ -139,7 +139,7 @@ func (n *Node) assemble(member node.Config, credentials *identity.Credentials) (
 	}
 	n.service = service.New(service.Config{
 		Budget: n.budget, Replica: n.replica, Consensus: n.consensus, Stir: n.consensus.Stir, Pager: n.consensus.Pager(), Objects: n.Objects(),
-		Certify: n.consensus.Certify,
+		Certify: n.consensus.Certify, Wall: n.consensus.Wall,
 	})
 	if credentials != nil && c.Role != model.Writer {
 		n.relay = relay.New(n.service, credentials)

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/fault"
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
@@ -120,6 +121,7 @@ func TestAMoveUnderLoadLosesNoConfirmedPoint(t *testing.T) {
 	for _, writer := range c.Nodes(model.Writer) {
 		c.awaitPage(writer.URL()+"/readyz", http.StatusServiceUnavailable, "a promotion has ended this cluster, which goes on in "+standby.Store.Location())
 	}
+	c.try("policy", "retention", "wind", "36500d", "--timeout", "2s", "--yes").expect(t, 1, "a promotion has ended this cluster")
 
 	north.check(north.WaitReady(north.ctx()))
 	for i := range senders {
@@ -160,8 +162,56 @@ func TestADeleteIsErasedOnlyOnceTheStandbyHasErasedIt(t *testing.T) {
 	if err := standby.Mirror.Wait(); err == nil || !strings.Contains(standby.Mirror.LogTail(), "has been removed") {
 		t.Errorf("the mirror has ended with %v:\n%s", err, standby.Mirror.LogTail())
 	}
-	c.promote().expect(t, 0, "The original is left alone")
+	c.promote().expect(t, 1, "has removed this standby", "add --lose-the-rest")
+	c.promote("--lose-the-rest").expect(t, 0, "is left alone")
 	c.write("wind", newYear[:1])
+}
+
+func TestAnErasureThatABackupHoldsKeepsNoLaterOneWaitingForTheStandby(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1, Flags: quickErasure})
+	c.addStandby()
+	c.write("wind", newYear)
+	c.keelson("backup", t.TempDir()+"/backup")
+	erase := func(table string) {
+		c.keelson("delete", table, "--tag", "turbine=t2", "--from", "2026-01-01", "--to", "2026-01-02", "--erase", "--wait", "--yes")
+	}
+	erase("wind")
+	c.write("sun", newYear)
+	erase("sun")
+	c.eventually("only the later one is erased", func(context.Context) error { return c.try("job", "deletes").is(0, " erased ", " removed ") })
+}
+
+func TestMendAsksForAHeldOriginalByItsFilesKey(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1, Flags: quickErasure})
+	const key = "old/wind/2026.parquet"
+	c.upload(key, c.parquetOf(newYear))
+	c.keelson("adopt", "wind", "old/wind/", "--time", "at", "--tag", "turbine", "--yes")
+	c.keelson("backup", t.TempDir()+"/backup")
+	c.addStandby()
+	c.keelson("delete", "wind", "--tag", "turbine=t2", "--from", "2026-01-01", "--to", "2026-01-02", "--erase", "--wait", "--yes")
+	c.check(c.objects().Delete(c.ctx(), []string{key}))
+	c.try("audit").expect(t, 3, "held backups need", key)
+	c.try("audit", "--mend").expect(t, 0, "Put back 1 object")
+}
+
+// A request from another account must be allowed both by its role and by the bucket.
+func TestTheBucketAllowsAnotherAccountAllThatItsRolesDoThere(t *testing.T) {
+	t.Parallel()
+	ofBucket := readPolicy(t, "bucket-with-mirror")
+	for _, role := range []string{"mirror", "promoter", "read-originals"} {
+		for _, s := range readPolicy(t, role).Statement {
+			if s.Effect != "Allow" || !strings.Contains(s.Resource[0], "example-bucket") {
+				continue
+			}
+			for _, action := range s.Action {
+				if err := ofBucket.allows(action, s.Resource[0], fault.Request{IfNoneMatch: "*"}); err != nil {
+					t.Errorf("%s.json: %v", role, err)
+				}
+			}
+		}
+	}
 }
 
 func TestALostObjectHoldsTheStandbyUpAndIsMendedFromIt(t *testing.T) {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -15,3 +16,6 @@ func (Format) Check(file model.File, object []byte) error {
 
 // Companion returns the key of an adopted file's model.Companion, or "" if it has none.
 func (Format) Companion(file model.File) string { return parquetfile.CompanionKey(&file) }
+
+// Owns reports whether the engine has written or adopted a file.
+func (Format) Owns(file model.File) bool { return host.Owns(file) }

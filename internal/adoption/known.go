@@ -57,10 +57,11 @@ func newKnown(view *state.View, a *Adoption) *known {
 func (k *known) catchUp(view *state.View) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if len(view.Jobs().SwitchedSince(k.through)) > 0 {
+	isUndone := len(view.Jobs().SwitchedSince(k.through)) > 0
+	if view.RelistedSince(k.through) {
 		k.through = 0
 	}
-	if view.Jobs().LastAdoption() > k.through {
+	if isUndone || view.Jobs().LastAdoption() > k.through {
 		k.learn(view)
 	}
 }

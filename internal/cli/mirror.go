@@ -15,7 +15,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 )
 
-// mirrorCallLimit ends a call that a silent store would keep for ever, so that the mirror says what holds it up.
+// mirrorCallLimit ends a call whose bytes have stopped for so long, so that the mirror says what holds it up.
 const mirrorCallLimit = 2 * time.Minute
 
 type mirrorCommand struct {
@@ -63,6 +63,7 @@ func copyOnce(ctx context.Context, console *Console, cfg mirror.Config) error {
 	}
 	fmt.Fprintf(console.Out, "%v holds cluster %s up to index %d, at %s, with %s.\n",
 		cfg.Standby.Place.Location, copied.ID, copied.Index, copied.Time.Format(time.RFC3339), count(copied.Files, "file"))
+	printAbsent(console.Out, copied.Absent)
 	fmt.Fprintln(console.Out, "`keelson promote` makes a cluster of it. No later delete reaches it, so it is yours to erase.")
 	return nil
 }
@@ -72,6 +73,6 @@ func openSide(ctx context.Context, cfg bucket.Config, callLimit time.Duration) (
 	if err != nil {
 		return mirror.Side{}, err
 	}
-	queued := transfer.New(machine.System(), store, bucket.Connections()).As(transfer.Archive).Within(callLimit)
+	queued := transfer.New(machine.System(), store, bucket.Connections()).As(transfer.Archive).WhileMoving(callLimit)
 	return mirror.Side{Store: queued, Place: store.Place()}, nil
 }

@@ -19,7 +19,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
 
-// oldCallLimit is how long a promotion waits for a bucket that falls silent after its first answer. A call carries a few MiB at most.
+// oldCallLimit is how long a promotion waits for a bucket that falls silent after its first answer.
 const oldCallLimit = 20 * time.Second
 
 type promoteCommand struct {
@@ -71,7 +71,7 @@ func (c *promoteCommand) Run(ctx context.Context, console *Console) error {
 	}
 	outcome, err := promotion.Apply(ctx, c.LoseTheRest, options)
 	if err != nil {
-		return explainPromotion(err)
+		return explainPromotion(outcome.Fence, err)
 	}
 	printPromoted(text, cfg, outcome)
 	if c.JSON {
@@ -115,15 +115,30 @@ func wayToLose(held mirror.Copy) string {
 	return fmt.Sprintf("to go ahead and lose all that came after index %d, at %s, add --lose-the-rest", held.Index, held.Time.Format(time.RFC3339))
 }
 
-func explainPromotion(err error) error {
-	rest, ok := errors.AsType[*mirror.RestError](err)
+// explainPromotion says first what has become of the old cluster, since its clients may now be waiting.
+func explainPromotion(fence mirror.Fence, err error) error {
+	rest, isShort := errors.AsType[*mirror.RestError](err)
 	switch {
-	case !ok:
-		return fmt.Errorf("the promotion did not finish, and is safe to run again: %w", err)
-	case rest.Fenced:
-		return fmt.Errorf("the old cluster has been stopped, but %w. Cure that and run this again, or %s", err, wayToLose(rest.Held))
+	case isShort:
+		err = fmt.Errorf("the standby was not promoted, since %w. Cure that and run this again, or %s", err, wayToLose(rest.Held))
+	case errors.Is(err, mirror.ErrPromoted):
+		return fmt.Errorf("%w meanwhile, as by another run of this command. Start the nodes on it", err)
+	default:
+		err = fmt.Errorf("the promotion did not finish, and is safe to run again: %w", err)
 	}
-	return fmt.Errorf("the standby was not promoted, since %w. Cure that and run this again, or %s", err, wayToLose(rest.Held))
+	switch fence {
+	case mirror.Fenced:
+		return fmt.Errorf("the old cluster has been stopped, but %w", err)
+	case mirror.Fencing:
+		return fmt.Errorf("the old cluster may be about to stop for good, and %w", err)
+	}
+	return err
+}
+
+func printAbsent(out io.Writer, absent mirror.Absent) {
+	if absent.Count > 0 {
+		fmt.Fprintf(out, "Note that %s. `%s` lists them.\n", printable(absent.String()), hint.Command("audit"))
+	}
 }
 
 func printPromotion(out io.Writer, cfg mirror.Config, p *mirror.Promotion) {
@@ -134,6 +149,8 @@ func printPromotion(out io.Writer, cfg mirror.Config, p *mirror.Promotion) {
 		fmt.Fprintf(out, "It is a copy of %v, and no standby. The original is left alone.\n", old.Location)
 	case p.Unreached == nil:
 		fmt.Fprintf(out, "The old bucket answers: %v. A promotion fences it and copies the rest.\n", old)
+	case errors.Is(p.Unreached, mirror.ErrRemoved):
+		fmt.Fprintf(out, "The cluster in %v has removed this standby, so a promotion leaves it alone, and copies nothing more. For a move, add the standby again.\n", old)
 	default:
 		fmt.Fprintf(out, "THE OLD BUCKET CANNOT BE FENCED: %v: %s.\n", old, printable(p.Unreached.Error()))
 	}
@@ -148,11 +165,14 @@ func printPromoted(out io.Writer, cfg mirror.Config, o mirror.Outcome) {
 	switch {
 	case r.Lossless:
 		fmt.Fprintln(out, "The old cluster is fenced, and this one has every point, delete and policy that it confirmed. Stop the old nodes.")
-	case o.Fenced:
+	case o.Fence == mirror.Fenced:
 		fmt.Fprintf(out, "The old cluster is fenced, but ITS LATER WRITES, DELETES AND POLICIES ARE LOST: %s.\n", printable(o.Shortfall.Error()))
+	case errors.Is(o.Shortfall, mirror.ErrRemoved):
+		fmt.Fprintln(out, "THE LATER WRITES, DELETES AND POLICIES ARE LOST to this cluster. The old one had removed this standby, and is left alone.")
 	case o.Shortfall != nil:
 		fmt.Fprintln(out, "THE LATER WRITES, DELETES AND POLICIES ARE LOST. The old cluster is not fenced: if it still runs, it goes on confirming writes. Stop it, and send all clients here.")
 	}
+	printAbsent(out, o.Absent)
 	fmt.Fprintf(out, "Now start the nodes on %v, with empty data directories.\n", cfg.Standby.Place.Location)
 	printAfterEpoch(out, r, o.InDoubt())
 	fmt.Fprintf(out, "The sweep is held. Once the cluster runs, release it with `%s`.\n", hint.Command("job", "release-sweep"))

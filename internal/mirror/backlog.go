@@ -70,6 +70,11 @@ func (b *backlog) settle(end chainEnd) {
 	}
 }
 
+// isLacking reports whether the cluster's bucket has been found to lack an object.
+func (b *backlog) isLacking() bool {
+	return slices.ContainsFunc(b.debts, func(d debt) bool { return d.failure != nil })
+}
+
 // isOwed reports whether the standby is due a segment that ends at a state.
 func (b *backlog) isOwed(view *state.View, end chainEnd) bool {
 	index := view.Position().Index

@@ -56,7 +56,7 @@ func (m *mirror) open(ctx context.Context) error {
 	view := held.View()
 	m.held.Store(&holding{view: view, checkpoint: m.end.Checkpoint})
 	m.seen.Store(view)
-	if m.checkPrimary() == nil { // Otherwise only a later epoch may follow.
+	if m.checkPrimary(m.claim.Standby) == nil { // Otherwise only a later epoch may follow.
 		m.source = &source{state: held, view: view, cursor: m.end.Source, width: leastWidth, heardAt: m.Runtime.Now()}
 	}
 	return nil

@@ -79,9 +79,11 @@ func (m *mirror) keepCheckpoints(ctx context.Context) {
 			continue
 		}
 		last = held
-		if err := m.renewCheckpoint(ctx, held); err != nil && ctx.Err() == nil {
-			m.Logger.Warn("cannot renew the standby's checkpoint", "error", err)
+		var trouble string
+		if err := m.renewCheckpoint(ctx, held); err != nil {
+			trouble = fmt.Sprint("cannot renew the standby's checkpoint: ", err)
 		}
+		m.renewing.warn(ctx, m.Logger, trouble)
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/hint"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 )
@@ -20,7 +22,7 @@ func (m *mirror) readClaim(ctx context.Context) error {
 	claim, etag, err := discovery.ReadClaimToReplace(ctx, m.Standby)
 	switch to := m.Standby.Place; {
 	case errors.Is(err, bucket.ErrNotFound) && m.claim.IsStandby():
-		return refuse("%v has lost its claim. If it has been emptied, start the mirror again", to)
+		return m.errNoClaim()
 	case errors.Is(err, bucket.ErrNotFound):
 		return nil
 	case err != nil:
@@ -32,6 +34,10 @@ func (m *mirror) readClaim(ctx context.Context) error {
 	}
 	m.claim, m.claimETag = claim, etag
 	return nil
+}
+
+func (c Config) errNoClaim() error {
+	return refuse("%v has lost its claim, so it cannot be promoted. See that nothing else deletes there, empty it, and start the mirror again", c.Standby.Place)
 }
 
 // amendClaim stores a change of the claim, which it makes again if another has come first.
@@ -60,7 +66,8 @@ func (m *mirror) amendClaim(ctx context.Context, change func(*discovery.Claim)) 
 }
 
 // reserve comes before anything of an epoch is written to the standby.
-func (m *mirror) reserve(ctx context.Context, cluster discovery.Cluster) error {
+func (m *mirror) reserve(ctx context.Context, view *state.View) error {
+	cluster := clusterOf(view)
 	if !m.claim.IsStandby() {
 		if err := m.checkVacant(ctx); err != nil {
 			return err
@@ -74,6 +81,9 @@ func (m *mirror) reserve(ctx context.Context, cluster discovery.Cluster) error {
 		case claim.ID == cluster.ID && claim.Standby.Reserved < cluster.Epoch:
 			claim.Standby = mark
 		}
+		if claim.ID == cluster.ID && claim.Standby.Primary == mark.Primary {
+			m.name(&claim.Standby, view)
+		}
 	})
 	if err != nil {
 		return err
@@ -81,22 +91,14 @@ func (m *mirror) reserve(ctx context.Context, cluster discovery.Cluster) error {
 	if m.claim.ID != cluster.ID {
 		return refuse("%v has just become a copy of cluster %s", m.Standby.Place, m.claim.ID)
 	}
-	return m.checkPrimary()
+	return m.checkPrimary(m.claim.Standby)
 }
 
 // mark returns the one that this mirror gives the standby.
 func (m *mirror) mark(reserved uint64) discovery.Standby {
-	mark := discovery.Standby{Name: m.claim.Standby.Name, Primary: m.Primary.Place.Location.String(), Reserved: reserved}
+	mark := discovery.Standby{Name: m.claim.Standby.Name, Removed: m.claim.Standby.Removed, Primary: m.Primary.location(), Reserved: reserved}
 	mark.Endpoint, mark.SharesStore = m.Primary.Place.Endpoint, m.Primary.Place.Endpoint == m.Standby.Place.Endpoint
 	return mark
-}
-
-// checkPrimary refuses a second bucket for one epoch. A restored copy has the cluster's id, and may come to have its epoch too.
-func (m *mirror) checkPrimary() error {
-	if known := m.claim.Standby.Primary; known != m.Primary.Place.Location.String() {
-		return refuse("%v is a copy of %s, and not of %v", m.Standby.Place, known, m.Primary.Place.Location)
-	}
-	return nil
 }
 
 // checkVacant makes sure that all in the standby is the mirror's own, which is what lets it sweep there.
@@ -125,22 +127,30 @@ func (m *mirror) settleClaim(ctx context.Context) error {
 	if m.end.Number == 0 {
 		return nil
 	}
-	view := m.source.view
 	return m.amendClaim(ctx, func(claim *discovery.Claim) {
 		claim.Epoch = max(claim.Epoch, m.end.Epoch)
-		if m.purpose == standing && claim.Standby.Name == "" {
-			claim.Standby.Name = view.Jobs().StandbyAt(m.Standby.Place.Location.String()).GetName()
-		}
+		m.name(&claim.Standby, m.source.view)
 	})
 }
 
-// needsListing reports whether the mirror may write only to a standby that the cluster lists. No other would hold up an erasure.
-func (m *mirror) needsListing() bool {
-	return m.purpose == standing || m.purpose == promoting && m.claim.Standby.Name != ""
+// name records that a state lists the standby. No name is ever taken away, so a promotion never takes a standby for a copy.
+func (m *mirror) name(mark *discovery.Standby, view *state.View) {
+	if listed := m.listingIn(view); listed != nil && m.purpose != copying && !mark.Promoting {
+		mark.Name, mark.Removed = listed.Name, false
+	}
 }
 
+// listingIn returns a state's record of the standby, or nil.
+func (c Config) listingIn(view *state.View) *logpb.Standby {
+	return view.Jobs().StandbyAt(c.Standby.location())
+}
+
+// needsListing reports whether the mirror may write only to a standby that the cluster lists. No other would hold up an erasure.
+// Once the cluster has been stopped for the standby, a removal of the last moment must not keep the rest from it.
+func (m *mirror) needsListing() bool { return m.purpose != copying && !m.hasFenced }
+
 func (m *mirror) isListed() bool {
-	return !m.needsListing() || m.source.view.Jobs().StandbyAt(m.Standby.Place.Location.String()) != nil
+	return !m.needsListing() || m.listingIn(m.source.view) != nil
 }
 
 // checkListed reports whether the mirror may write the source's state. An old state may be from before the standby was added.
@@ -149,7 +159,7 @@ func (m *mirror) checkListed(ctx context.Context) (bool, error) {
 	if m.isListed() {
 		return true, nil
 	}
-	if !s.isNews || s.isBehind {
+	if !s.isNews && !s.isQuiet || s.isBehind {
 		return false, nil
 	}
 	if m.scout != nil { // Its reads do not show where the archive ends, and a later entry may add the standby again.
@@ -162,12 +172,15 @@ func (m *mirror) checkListed(ctx context.Context) (bool, error) {
 
 // leaveList ends the mirror of a standby that the cluster does not list. What it holds is the operator's from then on.
 func (m *mirror) leaveList(ctx context.Context) error {
-	to, name := m.Standby.Place.Location.String(), m.claim.Standby.Name
-	if name == "" {
+	to, name := m.Standby.location(), m.claim.Standby.Name
+	if name == "" && m.purpose == standing {
 		return refuse("the cluster has no standby at %s. Add it with `%s`, or make a single copy with --once", to, hint.Command("standby", "add", "NAME", to))
 	}
-	if err := m.amendClaim(ctx, func(claim *discovery.Claim) { claim.Standby.Name = "" }); err != nil {
+	if err := m.checkPrimary(m.claim.Standby); err != nil { // Another cluster's list says nothing of it.
 		return err
 	}
-	return refuse("the standby %s has been removed. %s is now a copy that you own, and no delete reaches it", name, to)
+	if err := m.amendClaim(ctx, func(claim *discovery.Claim) { claim.Standby.Removed = true }); err != nil {
+		return err
+	}
+	return refuse("%w: the cluster no longer lists %s as %s, and no delete reaches it", ErrRemoved, to, name)
 }

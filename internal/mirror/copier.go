@@ -16,14 +16,8 @@ import (
 )
 
 const (
-	// An object holds a permit for each permitBytes while it is copied, and at least one. So they bound both memory and requests.
-	// That is what a link of 10 Gbit/s has under way over 80 ms, both in objects of 100 kB and in those of 40 MB.
-	permits     = 3072
-	permitBytes = 256 << 10
 	// mostFailures is how many requests of one copying may fail before it gives up.
 	mostFailures = 512
-	// unsizedPermits are held for an object whose size is not known.
-	unsizedPermits = 64
 	// An object is read in pieces, so many at once, since one request over a long link carries little.
 	pieceBytes = 4 << 20
 	pieceWidth = 16
@@ -37,8 +31,9 @@ var errUnsound = errors.New("is damaged")
 // copier copies objects from the cluster's bucket to the standby. It is safe for concurrent use.
 type copier struct {
 	Config
-	// turn is held while permits are taken, or two large objects could each wait for the other's.
-	turn, room machine.Semaphore
+	room *room
+	// isForeign, if set, tells the files whose sizes nothing has checked.
+	isForeign func(model.File) bool
 
 	mu sync.Mutex
 	// done counts what has been copied since a listing found expected to be lacking.
@@ -50,7 +45,7 @@ type copier struct {
 type tally struct{ objects, bytes uint64 }
 
 func newCopier(cfg Config) *copier {
-	return &copier{Config: cfg, turn: cfg.Runtime.NewSemaphore(1), room: cfg.Runtime.NewSemaphore(permits)}
+	return &copier{Config: cfg, room: newRoom(cfg.Runtime)}
 }
 
 // isLack reports whether a copy has failed because the cluster's bucket has no sound object, and not because a request has.
@@ -64,7 +59,7 @@ func (c *copier) copyAll(ctx context.Context, files iter.Seq[model.File], ended 
 	failures := 0
 	copies := c.Runtime.NewGroup()
 	for file := range files {
-		release, err := c.admit(ctx, file)
+		release, err := c.room.admit(ctx, file.Bytes)
 		if err != nil {
 			break
 		}
@@ -100,33 +95,6 @@ func (c *copier) copy(ctx context.Context, file model.File) error {
 	return nil
 }
 
-// admit waits until there is room for a file's object. One that is larger than all the room is copied alone.
-func (c *copier) admit(ctx context.Context, file model.File) (release func(), _ error) {
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	if err := c.turn.Acquire(ctx); err != nil {
-		return nil, err
-	}
-	defer c.turn.Release()
-	wanted, taken := min(file.Bytes/permitBytes+1, permits), uint64(0)
-	if file.Bytes == 0 {
-		wanted = unsizedPermits
-	}
-	release = func() {
-		for range taken {
-			c.room.Release()
-		}
-	}
-	for ; taken < wanted; taken++ {
-		if err := c.room.Acquire(ctx); err != nil {
-			release()
-			return nil, err
-		}
-	}
-	return release, nil
-}
-
 // read returns a file's object, if that is sound.
 func (c *copier) read(ctx context.Context, file model.File) ([]byte, error) {
 	object, err := c.readPieces(ctx, file)
@@ -138,7 +106,7 @@ func (c *copier) read(ctx context.Context, file model.File) ([]byte, error) {
 		return nil, err
 	case len(object) == 0 && file.Bytes > 0: // That is a seal, which came after the object was deleted.
 		return nil, fmt.Errorf("get %s: %w", file.Key, bucket.ErrNotFound)
-	case uint64(len(object)) < file.Bytes:
+	case uint64(len(object)) < file.Bytes && (c.isForeign == nil || !c.isForeign(file)):
 		return nil, fmt.Errorf("%s %w: it has %d bytes, and not %d", file.Key, errUnsound, len(object), file.Bytes)
 	case c.Format == nil:
 		return object, nil

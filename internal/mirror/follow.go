@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
-	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/internal/recovery/past"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
@@ -38,8 +37,11 @@ type source struct {
 	width int
 	// isBehind is set if the last read may have stopped short of the end. isNews is set if that read or a leap has found anything.
 	isBehind, isNews bool
-	isFenced         bool
-	hasLeapt         bool
+	// isQuiet is set if the last read has found nothing, and a look around shows that nothing follows.
+	isQuiet  bool
+	hasLeapt bool
+	// stopper is nil until the mirror has read to the end of a chain that has one.
+	stopper *archive.Segment
 	// heardAt is when the mirror last found a segment, or looked for why there is none.
 	heardAt time.Time
 }
@@ -54,7 +56,7 @@ func (m *mirror) follow(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("read %v: %w", m.Primary.Place, err)
 	}
-	s.isNews = false
+	s.isNews, s.isQuiet = false, false
 	for _, read := range reads {
 		s.isBehind, s.width = read.isBehind, widthAfter(read.segments)
 		for _, segment := range read.segments {
@@ -71,10 +73,26 @@ func (m *mirror) follow(ctx context.Context) error {
 		s.view, s.heardAt = s.state.View(), m.Runtime.Now()
 		m.seen.Store(s.view)
 	}
-	if m.Runtime.Now().Sub(s.heardAt) < quietTime {
-		return nil
+	if m.Runtime.Now().Sub(s.heardAt) >= quietTime {
+		return m.lookAround(ctx)
 	}
-	return m.lookAround(ctx)
+	// What is live in an epoch that has ended may since have been merged and deleted.
+	if s.stopper != nil && s.stopper.MovesTo == "" || m.backlog.isLacking() {
+		return m.leapIf(ctx, m.isRestored)
+	}
+	return nil
+}
+
+// leapIf asks a question of the cluster's bucket.
+func (m *mirror) leapIf(ctx context.Context, ask func(context.Context) (bool, error)) error {
+	must, err := ask(ctx)
+	if err != nil {
+		return fmt.Errorf("read %v: %w", m.Primary.Place, err)
+	}
+	if must {
+		return m.leap(ctx)
+	}
+	return nil
 }
 
 func (m *mirror) readNext(ctx context.Context) ([]*sighting, error) {
@@ -111,10 +129,10 @@ func bytesIn(segment *archive.Segment) (bytes int) {
 func (m *mirror) take(segment *archive.Segment, read *sighting) error {
 	s := m.source
 	if segment.Stopper {
-		s.isFenced, s.isBehind = true, false
+		s.stopper, s.isBehind = segment, false
 		return nil
 	}
-	switched := s.state.View().Jobs().LastSwitch()
+	before := s.state.Position().Index
 	err := replay(s.state, segment, func(e archive.Entry) {
 		if e.Index <= m.end.Last.Index {
 			return
@@ -131,8 +149,8 @@ func (m *mirror) take(segment *archive.Segment, read *sighting) error {
 	if err != nil {
 		return err
 	}
-	if now := s.state.View().Jobs().LastSwitch(); now != switched && now > m.end.Last.Index { // That lists files with no edit.
-		m.backlog.unlisted = now
+	if view := s.state.View(); view.RelistedSince(max(before, m.end.Last.Index)) {
+		m.backlog.unlisted = view.Jobs().LastSwitch()
 	}
 	s.cursor, s.isNews = segment.Cursor, true
 	return nil
@@ -167,29 +185,35 @@ func (m *mirror) lookAround(ctx context.Context) error {
 	if err := m.readClaim(ctx); err != nil {
 		return err
 	}
-	movedOn, err := m.hasMovedOn(ctx)
-	if err != nil {
-		return fmt.Errorf("read %v: %w", m.Primary.Place, err)
+	s := m.source
+	if err := m.leapIf(ctx, m.hasMovedOn); err != nil || m.source != s {
+		return err
 	}
-	if movedOn {
-		return m.leap(ctx)
+	switch s.isQuiet = true; {
+	case m.backlog.isOwed(s.view, m.end), m.isWaiting:
+	case m.purpose != standing: // It would have ended by now.
+		return fmt.Errorf("the archive of %v has lost what follows index %d", m.Primary.Place, s.view.Position().Index)
+	case s.stopper != nil && s.stopper.MovesTo != "" && s.stopper.MovesTo != m.Standby.location():
+		return fmt.Errorf("the cluster has moved to %s. Start this mirror with that as its --bucket", s.stopper.MovesTo)
 	}
-	if view := m.source.view; m.purpose != standing && !m.backlog.isOwed(view, m.end) { // It would have ended by now.
-		return fmt.Errorf("the archive of %v has lost what follows index %d", m.Primary.Place, view.Position().Index)
-	}
-	m.source.heardAt = m.Runtime.Now()
+	s.heardAt = m.Runtime.Now()
 	return nil
 }
 
-func (m *mirror) hasMovedOn(ctx context.Context) (bool, error) {
-	view := m.source.view
+// isRestored reports whether the cluster's bucket has left the source's epoch.
+func (m *mirror) isRestored(ctx context.Context) (bool, error) {
 	claim, err := discovery.ReadClaim(ctx, m.Primary)
-	switch {
-	case err == nil && claim.Cluster != clusterOf(view):
-		return true, nil
-	case err != nil && !errors.Is(err, bucket.ErrNotFound):
-		return false, err
+	if errors.Is(err, bucket.ErrNotFound) {
+		return false, nil
 	}
+	return err == nil && claim.Cluster != clusterOf(m.source.view), err
+}
+
+func (m *mirror) hasMovedOn(ctx context.Context) (bool, error) {
+	if restored, err := m.isRestored(ctx); restored || err != nil {
+		return restored, err
+	}
+	view := m.source.view
 	indexes, err := checkpoint.Indexes(ctx, m.Primary, view.Roster().Epoch)
 	if len(indexes) == 0 && err == nil {
 		return false, fmt.Errorf("it has %w", snapshot.ErrNone)
@@ -224,10 +248,13 @@ func (m *mirror) leap(ctx context.Context) error {
 		return err
 	}
 	m.seen.Store(view)
-	if m.needsListing() && view.Jobs().StandbyAt(m.Standby.Place.Location.String()) == nil {
+	if m.needsListing() && m.listingIn(view) == nil {
 		return m.leaveList(ctx)
 	}
-	if err := m.reserve(ctx, extent.Cluster); err != nil {
+	if err := m.checkHeir(ctx, extent.Cluster); err != nil {
+		return err
+	}
+	if err := m.reserve(ctx, view); err != nil {
 		return err
 	}
 	if m.end.Cluster != extent.Cluster {
@@ -238,28 +265,5 @@ func (m *mirror) leap(ctx context.Context) error {
 	m.source = &source{state: latest, view: view, cursor: extent.End.Cursor, width: leastWidth, isNews: true, hasLeapt: true, heardAt: m.Runtime.Now()}
 	m.backlog.leapTo(view.Position().Index)
 	m.backlog.settle(m.end)
-	return nil
-}
-
-// checkFollows refuses a state that is no later one of the standby's history. The standby may then have the only copy of what that lacks.
-func (m *mirror) checkFollows(view *state.View) error {
-	cluster, position, claim := clusterOf(view), view.Position(), m.claim
-	history := trust.HistoryOf(position, view.Roster())
-	switch from, to := m.Primary.Place, m.Standby.Place; {
-	case view.Level().NeedsConversion():
-		return refuse("the cluster in %v must first be upgraded", from)
-	case !claim.IsStandby():
-		return nil
-	case cluster.ID != claim.ID:
-		return refuse("%v holds cluster %s, and %v is a copy of cluster %s", from, cluster.ID, to, claim.ID)
-	case cluster.Epoch < claim.Standby.Reserved:
-		return fmt.Errorf("%v is at epoch %d, and %v has reached epoch %d", from, cluster.Epoch, to, claim.Standby.Reserved)
-	case cluster.Epoch > claim.Epoch:
-		return nil
-	case history.Contradicts(m.end.Last):
-		return refuse("%v holds another history than %v, which is left as it is", from, to)
-	case position.Index < m.end.Last.Index:
-		return fmt.Errorf("%v has gone back to index %d, and %v has index %d", from, position.Index, to, m.end.Last.Index)
-	}
 	return nil
 }

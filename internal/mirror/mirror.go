@@ -12,7 +12,8 @@
 //   - chain.go then adds one segment to the standby's own chain. Two mirrors race for it as two writers do.
 //
 // Beside that it reads and copies ahead (lookout.go, scout.go), writes checkpoints (checkpoints.go), deletes what no later state can need
-// (sweep.go), and tells the cluster how far it has come (report.go).
+// (sweep.go), and tells the cluster how far it has come (report.go). lineage.go keeps it to one history, and inventory.go finds what
+// the standby lacks from a listing. look.go and promote.go are the two halves of a promotion.
 package mirror
 
 import (
@@ -50,6 +51,9 @@ const GCPercent = 20
 // ErrPromoted ends a mirror whose work is done.
 var ErrPromoted = errors.New("the standby has been promoted")
 
+// ErrRemoved ends the mirror of a standby that its cluster has given up.
+var ErrRemoved = errors.New("the standby has been removed")
+
 // lasting marks an error that no further round can cure.
 type lasting struct{ error }
 
@@ -68,12 +72,17 @@ type Side struct {
 	Place bucket.Place
 }
 
+// location is the name by which a cluster knows the place.
+func (s Side) location() string { return s.Place.Location.String() }
+
 // Format is what a database knows of its files.
 type Format interface {
 	// Check returns an error if an object is not what was written for a file. It passes one that it cannot judge.
 	Check(file model.File, object []byte) error
 	// Companion returns the key of the model.Companion of an adopted file, or "".
 	Companion(file model.File) string
+	// Owns reports whether the database has written or adopted a file.
+	Owns(file model.File) bool
 }
 
 // Config is what a mirror runs on.
@@ -118,6 +127,8 @@ type mirror struct {
 	yieldsSince time.Time
 	// hashedAt is when a segment last got the state's hash.
 	hashedAt time.Time
+	// hasFenced is set once a promotion may have put its stopper. isWaiting is set while it follows only until something else ends.
+	hasFenced, isWaiting bool
 
 	// held is nil until the standby is known to hold a state.
 	held atomic.Pointer[holding]
@@ -128,6 +139,8 @@ type mirror struct {
 	failure atomic.Pointer[error]
 	// erased is nil until a sweep has ended.
 	erased atomic.Pointer[swept]
+	// sweeping and renewing say what is amiss beside the loop.
+	sweeping, renewing notice
 }
 
 // holding is a state that the standby's chain has reached.
@@ -139,7 +152,9 @@ type holding struct {
 }
 
 func newMirror(cfg Config, purpose purpose) *mirror {
-	return &mirror{Config: cfg, purpose: purpose, copier: newCopier(cfg)}
+	m := &mirror{Config: cfg, purpose: purpose, copier: newCopier(cfg)}
+	m.copier.isForeign = func(file model.File) bool { return m.isForeign(m.seen.Load(), file) }
+	return m
 }
 
 // Run keeps a standby up with its cluster, through any outage. It returns when ctx ends, with ErrPromoted, or with an
@@ -149,15 +164,18 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	m := newMirror(cfg, standing)
-	ctx, stop := context.WithCancel(ctx)
+	running, stop := context.WithCancelCause(ctx)
 	tasks := cfg.Runtime.NewGroup()
-	tasks.Go(func() { m.keepCheckpoints(ctx) })
-	tasks.Go(func() { m.keepSweeping(ctx) })
-	tasks.Go(func() { m.keepReporting(ctx) })
-	tasks.Go(func() { m.keepRevoked(ctx) })
-	err := m.until(ctx, 0, func() bool { return false })
-	stop()
+	tasks.Go(func() { m.keepCheckpoints(running) })
+	tasks.Go(func() { m.keepSweeping(running) })
+	tasks.Go(func() { m.keepRevoked(running) })
+	tasks.Go(func() { stop(m.keepReporting(running)) })
+	stop(m.until(running, 0, func() bool { return false }))
 	tasks.Wait()
+	err := context.Cause(running)
+	if ctx.Err() == nil && !errors.Is(err, ErrPromoted) {
+		m.reportEnd(ctx, err)
+	}
 	return err
 }
 
@@ -168,10 +186,12 @@ type Copy struct {
 	Index uint64
 	Time  time.Time
 	Files int
+	// Absent is set only by Once.
+	Absent Absent
 }
 
 func copyOf(view *state.View) Copy {
-	return Copy{clusterOf(view), view.Position().Index, time.Unix(0, view.Clock().Wall).UTC(), view.Catalog().Len()}
+	return Copy{Cluster: clusterOf(view), Index: view.Position().Index, Time: time.Unix(0, view.Clock().Wall).UTC(), Files: view.Catalog().Len()}
 }
 
 // Once copies all that the cluster had archived when it was called.
@@ -187,7 +207,13 @@ func Once(ctx context.Context, cfg Config) (Copy, error) {
 	if err := m.until(ctx, copyPatience, func() bool { return m.covers(target) }); err != nil {
 		return Copy{}, err
 	}
-	return copyOf(m.held.Load().view), m.finishRevoked(ctx, copyPatience)
+	absent, err := m.proveObjects(ctx, copyPatience)
+	if err == nil {
+		err = m.finishRevoked(ctx, copyPatience)
+	}
+	copied := copyOf(m.held.Load().view)
+	copied.Absent = absent
+	return copied, err
 }
 
 // until goes round the loop until a condition holds. Unless its patience is zero, it gives up once rounds have failed for so long.

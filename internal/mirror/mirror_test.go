@@ -112,6 +112,8 @@ type picky struct{}
 
 func (picky) Companion(model.File) string { return "" }
 
+func (picky) Owns(model.File) bool { return false }
+
 func (picky) Check(_ model.File, object []byte) error {
 	if !bytes.Equal(object, rows) {
 		return errors.New("those are no rows")

@@ -2,13 +2,18 @@ package mirror_test
 
 import (
 	"context"
+	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/mirror"
 	"github.com/tidewell-grid/keelson/internal/recovery/restore"
+	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -54,4 +59,72 @@ func (c unlisting) Do(ctx context.Context, r bucket.Request) (bucket.Reply, erro
 		return bucket.Reply{}, nil
 	}
 	return c.Client.Do(ctx, r)
+}
+
+// losingTheRace is the way to an archive whose writer adds a segment before each of the first few stoppers at its next key.
+func (s *site) losingTheRace(times int, answer error, putAhead func()) bucket.Store {
+	chain := archive.Chain{Runtime: machine.System(), Store: s.from, Cluster: "test", Epoch: 1}
+	next := must(chain.Last(s.t.Context())).Cursor.Number + 1
+	return watching(s.from, func(r bucket.Request) error {
+		switch {
+		case r.Op != bucket.Create || times == 0:
+		case r.Key == chain.Key(next):
+			times, next = times-1, next+1
+			s.save(rows)
+			return answer
+		default:
+			putAhead()
+		}
+		return nil
+	})
+}
+
+func TestAPromotionThatIsBrokenOffWithItsStopperAheadSaysSoAndRunsAgain(t *testing.T) {
+	atSite(t, func(s *site) {
+		cfg := s.keep(s.south(), s.north())
+		ctx, interrupt := context.WithCancel(s.t.Context())
+		defer interrupt()
+		far, isAhead := cfg, new(atomic.Bool)
+		far.Primary.Store = watching(s.losingTheRace(2, nil, func() { isAhead.Store(true) }), func(bucket.Request) error {
+			if isAhead.Load() && len(s.keys(s.from, layout.LogPrefix)) > 3 {
+				interrupt()
+			}
+			return ctx.Err()
+		})
+		outcome, err := must(mirror.Prepare(ctx, far)).Apply(ctx, false, restore.Options{})
+		if err == nil || outcome.Fence != mirror.Fencing {
+			s.t.Fatalf("the promotion ends with the fence at %v: %v", outcome.Fence, err)
+		}
+		file := s.save(rows)
+		time.Sleep(time.Minute)
+		elsewhere := place{s.from.Clone(), "south"}
+		if !s.restore(elsewhere, restore.Request{}).serves(file) {
+			s.t.Error("a restore lacks what was saved before the stopper")
+		}
+		s.moves(cfg, s.north(), file)
+	})
+}
+
+func TestAPromotionOutlastsOverlapsAndPassingFailuresAtItsStopper(t *testing.T) {
+	for _, answer := range []error{bucket.ErrConflict, errors.New("connection reset")} {
+		atSite(t, func(s *site) {
+			cfg := s.keep(s.south(), s.north())
+			cfg.Primary.Store = s.losingTheRace(3, answer, func() {})
+			if moved := s.moves(cfg, s.north()); moved.State.View().Catalog().Len() != 3 {
+				s.t.Errorf("after %v the promoted cluster has %d of 3 files", answer, moved.State.View().Catalog().Len())
+			}
+		})
+	}
+}
+
+func TestTheLoserOfTwoPromotionsIsToldOnlyThat(t *testing.T) {
+	atSite(t, func(s *site) {
+		cfg := s.keep(s.south(), s.north())
+		loser := must(mirror.Prepare(s.t.Context(), cfg))
+		s.moves(cfg, s.north(), s.save(rows))
+		_, err := loser.Apply(s.t.Context(), false, restore.Options{})
+		if _, asks := errors.AsType[*mirror.RestError](err); asks || !errors.Is(err, mirror.ErrPromoted) {
+			s.t.Errorf("it ends with %v", err)
+		}
+	})
 }

@@ -45,7 +45,7 @@ type sighting struct {
 // keepScout runs a scout for just as long as the standby has all that the mirror has read, and by its own hand.
 func (m *mirror) keepScout(ctx context.Context, failure error) {
 	s := m.source
-	inStep := failure == nil && s != nil && !s.isFenced && m.yieldsSince.IsZero() && m.end.Last == s.view.Position() && m.isListed()
+	inStep := failure == nil && s != nil && s.stopper == nil && m.yieldsSince.IsZero() && m.end.Last == s.view.Position() && m.isListed()
 	switch {
 	case !inStep:
 		m.dismissScout()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/mirror"
 	"github.com/tidewell-grid/keelson/internal/recovery/restore"
@@ -34,8 +35,10 @@ type site struct {
 	from, to *bucket.Memory
 }
 
-func newSite(t testing.TB) *site {
-	s := &site{Log: statetest.New(t), t: t, recorder: new(archivetest.Recorder), from: bucket.NewMemory(time.Now), to: bucket.NewMemory(time.Now)}
+func newSite(t testing.TB) *site { return newSiteAt(t, level.Newest) }
+
+func newSiteAt(t testing.TB, at level.Level) *site {
+	s := &site{Log: statetest.NewAt(t, at), t: t, recorder: new(archivetest.Recorder), from: bucket.NewMemory(time.Now), to: bucket.NewMemory(time.Now)}
 	claim := discovery.Claim{Cluster: discovery.Cluster{ID: "test", Epoch: 1}, Founder: 1, ExpectWriters: 1, Level: s.State.Level()}
 	must(discovery.Stake(t.Context(), s.from, claim, func(discovery.Claim) error { return nil }))
 	return s
@@ -113,7 +116,7 @@ func (s *site) mustCopy() {
 func (s *site) promotes(files ...model.File) {
 	s.t.Helper()
 	ctx, drill := context.WithoutCancel(s.t.Context()), s.to.Clone()
-	promotion, err := mirror.Prepare(ctx, between(nil, drill))
+	promotion, err := mirror.Prepare(ctx, between(bucket.NewMemory(time.Now), drill))
 	s.check(err)
 	outcome, err := promotion.Apply(ctx, false, restore.Options{})
 	s.check(err)

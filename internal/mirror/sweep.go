@@ -2,15 +2,19 @@ package mirror
 
 import (
 	"context"
+	"fmt"
 	"iter"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/inventory"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -25,8 +29,31 @@ const (
 	sweepPace = time.Millisecond
 )
 
-// swept says that the standby holds no rows of the deletes of an epoch that had finished by an index.
-type swept struct{ epoch, through uint64 }
+// mostKept bounds the ranges of deletes that a report names as not erased.
+const mostKept = 64
+
+// swept is what a pass shows of the deletes of an epoch.
+type swept struct {
+	epoch uint64
+	discovery.StandbySweep
+	// settled counts those whose names the cluster has replaced in its records.
+	settled int
+}
+
+// sweptAt returns what a pass by a state would show. Each delete is judged by itself, so one that a backup holds keeps no later one waiting.
+func sweptAt(view *state.View) swept {
+	index, kept := view.Position().Index, view.ErasuresWithObjects(mostKept)
+	s := swept{epoch: view.Roster().Epoch, StandbySweep: discovery.StandbySweep{Erased: index, Swept: index, Kept: kept}}
+	if len(kept) > 0 {
+		s.Erased = kept[len(kept)-1][0] - 1
+	}
+	for erasure := range view.Jobs().Erased() {
+		if erasure.Settled {
+			s.settled++
+		}
+	}
+	return s
+}
 
 func (m *mirror) keepSweeping(ctx context.Context) {
 	var due, soonest time.Time
@@ -36,20 +63,22 @@ func (m *mirror) keepSweeping(ctx context.Context) {
 			continue
 		}
 		view := held.view
-		done := swept{view.Roster().Epoch, view.ObjectsGoneThrough()}
-		if began.Before(due) && !finishesErasure(view, m.erased.Load(), done) {
+		done := sweptAt(view)
+		if last := m.erased.Load(); began.Before(due) && !finishesErasure(view, last, done) {
+			if last.settled != done.settled && m.renewRecords(ctx, view) == nil {
+				m.erased.Store(&swept{last.epoch, last.StandbySweep, done.settled})
+			}
 			continue
 		}
-		listed, err := m.sweep(ctx, view)
+		listed, left, err := m.sweep(ctx, view)
 		now := m.Runtime.Now()
 		soonest = now.Add(now.Sub(began))
 		if err != nil {
-			if ctx.Err() == nil {
-				m.Logger.Warn("cannot sweep the standby", "error", err)
-			}
+			m.sweeping.warn(ctx, m.Logger, fmt.Sprint("cannot sweep the standby: ", err))
 			soonest = soonest.Add(quietTime)
 			continue
 		}
+		m.sweeping.warn(ctx, m.Logger, left.describe())
 		m.erased.Store(&done)
 		due = now.Add(max(view.Settings().Horizon/2, time.Duration(listed)*sweepPace))
 	}
@@ -58,18 +87,40 @@ func (m *mirror) keepSweeping(ctx context.Context) {
 // finishesErasure reports whether a pass would let a delete be called erased that the last one did not.
 func finishesErasure(view *state.View, last *swept, next swept) bool {
 	for erasure := range view.Jobs().Erased() {
-		if erasure.Finished <= next.through {
-			return last == nil || last.epoch != next.epoch || erasure.Finished > last.through
+		switch isKnown := last != nil && last.epoch == next.epoch; {
+		case isKnown && erasure.Finished <= last.Erased:
+			return false
+		case next.HasErased(erasure.Finished) && (!isKnown || !last.HasErased(erasure.Finished)):
+			return true
 		}
 	}
 	return false
 }
 
-// sweep deletes what no state from this one on needs, and copies again what the standby has lost. It counts the objects that it has listed.
-func (m *mirror) sweep(ctx context.Context, view *state.View) (listed uint64, _ error) {
-	if err := m.checkStillHeld(ctx, view); err != nil {
-		return 0, err
+// describe returns "" if there are none.
+func (g gaps) describe() string {
+	switch {
+	case len(g.lost) > 0:
+		return fmt.Sprintf("neither bucket has the objects of %d of the live files, such as %s", len(g.lost), model.ObjectKey(g.lost[0].Key))
+	case g.Count > 0:
+		return g.String()
 	}
+	return ""
+}
+
+// sweep deletes what no state from this one on needs, and copies again what the standby has lost. It counts the objects that it has listed.
+func (m *mirror) sweep(ctx context.Context, view *state.View) (listed uint64, left gaps, _ error) {
+	if err := m.checkStillHeld(ctx, view); err != nil {
+		return 0, left, err
+	}
+	if err := m.renewRecords(ctx, view); err != nil {
+		return 0, left, err
+	}
+	held, err := m.listHeldByAge(ctx, view)
+	if err != nil {
+		return 0, left, fmt.Errorf("read %v: %w", m.Primary.Place, err)
+	}
+	wanted, clock := concat(m.objectsIn(view), slices.Values(held)), jobs.Clock(view.Clock())
 	var spent []string
 	flush := func() error {
 		err := m.checkStillHeld(ctx, view)
@@ -81,9 +132,8 @@ func (m *mirror) sweep(ctx context.Context, view *state.View) (listed uint64, _ 
 	}
 	claims := maintenance.ClaimsToAll(view, m.Standby)
 	dead, deadCount := deadKeysIn(view)
-	known := concat(carriedKeys(m.objectsIn(view)), dead)
-	listing, err := inventory.List(ctx, m.Standby, known, view.Catalog().Len()+deadCount, func(o bucket.Object) error {
-		if !view.Jobs().Barred(strings.TrimPrefix(o.Key, bucket.CarriedPrefix), jobs.Clock(view.Clock())) {
+	listing, err := inventory.List(ctx, m.Standby, concat(carriedKeys(wanted), dead), view.Catalog().Len()+len(held)+deadCount, func(o bucket.Object) error {
+		if key := strings.TrimPrefix(o.Key, bucket.CarriedPrefix); !view.Jobs().Barred(key, clock) || view.Jobs().HeldByAge(key, clock) {
 			return nil
 		}
 		own, err := claims.Owns(ctx, o.Key)
@@ -99,9 +149,29 @@ func (m *mirror) sweep(ctx context.Context, view *state.View) (listed uint64, _ 
 		err = flush()
 	}
 	if err != nil {
-		return 0, err
+		return 0, left, err
 	}
-	return listing.Objects, m.copier.copyAll(ctx, lackingIn(listing, m.objectsIn(view)), func(model.File, error) {})
+	left, err = m.refill(ctx, view, lackingIn(listing, wanted))
+	latest := m.seen.Load()
+	left.lost = slices.DeleteFunc(left.lost, func(d debt) bool { return !isLive(latest, d.File) })
+	return listing.Objects, left, err
+}
+
+// renewRecords copies the receipts of orders and the reports of restores that differ, since an erasure has the cluster rewrite them.
+func (m *mirror) renewRecords(ctx context.Context, view *state.View) error {
+	stored := map[string]string{}
+	for o, err := range bucket.Objects(ctx, m.Standby, layout.OrderPrefix(view.Roster().Cluster)) {
+		if err != nil {
+			return err
+		}
+		stored[o.Key] = o.ETag
+	}
+	records, err := m.listRecords(ctx, view, stored)
+	if err != nil {
+		return fmt.Errorf("read %v: %w", m.Primary.Place, err)
+	}
+	_, err = m.refill(ctx, view, slices.Values(records))
+	return err
 }
 
 // deadKeysIn yields the keys in the standby of the objects that are in their grace or held, and counts them.

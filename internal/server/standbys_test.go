@@ -55,3 +55,18 @@ func TestANodeThatIsCutOffDoesNotUnderstateAStandbysLag(t *testing.T) {
 		t.Errorf("a node that is up to date gives %v, though changes are confirmed until the next tick", lag)
 	}
 }
+
+// A follower's freshness is confirmed with no sync, and a tick needs one.
+func TestAFreshNodeWhoseTicksAreNotSavedDoesNotUnderstateAStandbysLag(t *testing.T) {
+	r := start(t)
+	r.addStandby("north")
+	recovery := api.NewRecoveryServiceClient(http.DefaultClient, r.url)
+	added := time.Unix(0, r.solo.Replica.View().Jobs().Standbys()[0].At)
+	time.Sleep(time.Until(added.Add(service.BetweenTicks + 200*time.Millisecond)))
+	age := time.Since(added)
+	r.solo.Replica.Confirm(r.solo.Replica.Position().Index, time.Now())
+	answer, err := recovery.ListStandbys(t.Context(), connect.NewRequest(&api.ListStandbysRequest{}))
+	if r.check(err); answer.Msg.Standbys[0].Lag.AsDuration() < age {
+		t.Errorf("%v after it was added, a standby with no mirror is %v behind", age, answer.Msg.Standbys[0].Lag.AsDuration())
+	}
+}

@@ -1,20 +1,43 @@
 package state
 
-import "github.com/tidewell-grid/keelson/internal/state/jobs"
+import (
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+)
 
-// ObjectsGoneThrough returns an index such that the state needs no object with rows of any delete that finished by then.
-func (v *View) ObjectsGoneThrough() uint64 {
-	through := v.position.Index
+// ErasuresWithObjects returns, newest first, at most so many ranges of indexes. They hold the finish of every delete whose rows
+// may be in an object that the state still needs.
+func (v *View) ErasuresWithObjects(most int) (ranges [][2]uint64) {
+	adjoins := false
 	for erasure := range v.jobs.Erased() {
 		gone := v.jobs.Deleted(erasure) && v.jobs.Swept(erasure, v.Settings()) && len(v.jobs.HoldsOver(erasure, jobs.Clock(v.clock))) == 0
-		if !gone {
-			through = min(through, erasure.Finished-1)
+		switch {
+		case gone:
+		case adjoins || len(ranges) == most:
+			ranges[len(ranges)-1][0] = erasure.Finished
+		default:
+			ranges = append(ranges, [2]uint64{erasure.Finished, erasure.Finished})
+		}
+		adjoins = !gone
+	}
+	return ranges
+}
+
+// RelistedSince reports whether an undo may have listed files again after an index, with no edit that adds them. Only one that
+// switches histories does. Any other shows rows whose files never left the catalog.
+func (v *View) RelistedSince(index uint64) bool {
+	if v.jobs.LastSwitch() <= index {
+		return false
+	}
+	for order := range v.jobs.Orders() {
+		if order.Index <= index || order.GetUndo() != nil {
+			return order.Index > index
 		}
 	}
-	return through
+	return true
 }
 
 // InheritStandbys is garbage.State.InheritStandbys, for the first state of an epoch.
-func (s *State) InheritStandbys(later *View, location string) {
-	s.jobs.Garbage().InheritStandbys(&later.jobs.Bin, location)
+func (s *State) InheritStandbys(standbys []*logpb.Standby) {
+	s.jobs.Garbage().InheritStandbys(standbys)
 }

@@ -3,6 +3,7 @@ package discovery
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -11,8 +12,10 @@ import (
 
 // Standby marks the claim of a bucket that a mirror fills. No node joins it before a promotion has taken the mark away.
 type Standby struct {
-	// Name is the one under which the cluster lists it. It is empty for a copy that the operator owns.
+	// Name is the last under which the cluster has been seen to list it. It is empty for a copy that no mirror has kept as a standby.
 	Name string `json:"name,omitempty"`
+	// Removed is set if the cluster has since been seen not to list it. Only the cluster knows whether it does so again.
+	Removed bool `json:"removed,omitempty"`
 	// Primary is the location of the bucket that it copies, and Endpoint the one by which the mirror reaches that.
 	Primary  string `json:"primary"`
 	Endpoint string `json:"endpoint,omitempty"`
@@ -48,13 +51,27 @@ type StandbyReport struct {
 	// Index is the last that the standby has, or zero. Wall is the cluster's time there, in Unix nanoseconds.
 	Index uint64 `json:"index,string"`
 	Wall  int64  `json:"wall,string"`
-	// Erased is an index such that the standby holds no rows of a delete that had finished by then.
-	Erased uint64 `json:"erased,string"`
+	StandbySweep
 	// Note says what the mirror is busy with, or what holds it up.
 	Note string `json:"note,omitempty"`
 	// These are the endpoints by which the mirror reaches the standby, and the cluster's bucket.
 	Endpoint        string `json:"endpoint,omitempty"`
 	PrimaryEndpoint string `json:"primaryEndpoint,omitempty"`
+}
+
+// StandbySweep says of which deletes a standby holds no rows, by the indexes at which those finished.
+type StandbySweep struct {
+	// Erased is an index such that this holds of all that had finished by then.
+	Erased uint64 `json:"erased,string"`
+	// Swept is a later one, up to which it holds of all but those in some ranges. Kept has the first and the last index of each.
+	Swept uint64      `json:"swept,string,omitempty"`
+	Kept  [][2]uint64 `json:"kept,omitempty"`
+}
+
+// HasErased reports whether the standby holds no rows of the delete that finished at an index.
+func (s StandbySweep) HasErased(finished uint64) bool {
+	isKept := func(kept [2]uint64) bool { return kept[0] <= finished && finished <= kept[1] }
+	return finished <= s.Erased || finished <= s.Swept && !slices.ContainsFunc(s.Kept, isKept)
 }
 
 // ReadStandbyReport returns a report, which is zero if there is none, and the ETag that its Write needs.

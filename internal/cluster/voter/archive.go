@@ -117,7 +117,7 @@ func (c *Core) onceArchived(done requests.Done) requests.Done {
 	}
 }
 
-// heedingStandby makes a write of points wait for the archive after all, if the cluster has a standby once that is saved.
+// heedingStandby makes a change wait for the archive after all, if the cluster has a standby once that is saved.
 // The writer that let it go without may not have known of the standby, and only the leader is sure to.
 func (c *Core) heedingStandby(op *peerpb.Op, done requests.Done) requests.Done {
 	if op.Archived() || !state.WaitsUnderStandby(op.GetCommand()) {
@@ -356,6 +356,8 @@ func (c *Core) archiveStatus() *roster.Archive {
 	}
 	status := &roster.Archive{Index: c.archived(), Lag: a.Lag(c.awake)}
 	switch {
+	case c.MovedTo != "":
+		status.Failure = "a promotion has ended it"
 	case c.Epoch.Standing() == epoch.Ended:
 		status.Failure = "a restore has ended it"
 	case a.leftTo != "":

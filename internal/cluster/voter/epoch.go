@@ -74,6 +74,8 @@ func doubts(p *peerpb.Pulse) bool { return p.GetEpochInDoubt() }
 // epochRefusal says why the writers for which in holds may be those of an ended cluster, or nil.
 func (c *Core) epochRefusal(in func(id uint64) bool) error {
 	switch standing := c.Epoch.Standing(); {
+	case standing == epoch.Ended && c.MovedTo != "":
+		return model.Refuse(model.NoMajority, "a promotion has ended this cluster, which goes on in %s", c.MovedTo)
 	case standing == epoch.Ended:
 		return errEpochEnded
 	case !standing.Confirms() || c.outvoted(in, doubts):

@@ -44,14 +44,14 @@ var essentialPlants = []plant{
 // basicPlants show that the rest of the checks work.
 var basicPlants = []plant{
 	{"a mirror that sweeps what it has only just copied", Standby, nil, []edit{
-		{"mirror/sweep.go", "if !view.Jobs().Barred(", "if false && !view.Jobs().Barred("},
+		{"mirror/sweep.go", "; !view.Jobs().Barred(", "; false && !view.Jobs().Barred("},
 	}},
 	{"a mirror that reports an erasure with no sweep", Standby, nil, []edit{
 		{"mirror/sweep.go", "if own {", "if own && false {"},
 	}},
 	{"a promotion that does not fence the old archive", Standby, nil, []edit{
-		{"mirror/promote.go", "return chain.FenceFrom(ctx, last.Cursor, firstLead, c.Standby.Place.Location.String())", "return nil"},
-		{"mirror/promote.go", "m.source.isFenced && ", ""},
+		{"mirror/promote.go", "return chain.FenceFrom(ctx, last.Cursor, firstLead, c.Standby.location())", "return &archive.Segment{MovesTo: c.Standby.location()}, nil"},
+		{"mirror/promote.go", "m.source.stopper != nil && ", ""},
 	}},
 	{"a mirror that deletes the packs of its checkpoint", Standby, nil, []edit{
 		{"mirror/checkpoints.go", "append(present.Packs(), held.checkpoint)", "[]string{held.checkpoint}"},

@@ -49,6 +49,8 @@ type Config struct {
 	Certify func(context.Context, *maintenance.Certification) (obstacles []string)
 	// Stir, if set, is told when somebody asks how the cluster is.
 	Stir func() (rested bool)
+	// Wall, if set, returns this machine's clock, corrected by the other writers' if it knows them.
+	Wall func() (_ time.Time, corrected bool)
 	// Budget defaults to a modest one.
 	Budget *budget.Budget
 }
@@ -74,6 +76,7 @@ type Service struct {
 	budget      *budget.Budget
 	certifying  certifying
 	stir        func() (rested bool)
+	wall        func() (time.Time, bool)
 
 	// cold is set until a new reader has filled its caches.
 	cold atomic.Bool
@@ -87,7 +90,7 @@ type Service struct {
 func New(cfg Config) *Service {
 	s := &Service{replica: cfg.Replica, consensus: cfg.Consensus, pager: cfg.Pager, metrics: newMetrics(), started: time.Now(), objects: cfg.Objects, inspections: semaphore.NewWeighted(maxInspections)}
 	s.budget = cmp.Or(cfg.Budget, budget.New(budget.Config{}))
-	s.certifying.run, s.stir = cfg.Certify, cfg.Stir
+	s.certifying.run, s.stir, s.wall = cfg.Certify, cfg.Stir, cfg.Wall
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	return s
 }

@@ -2,7 +2,7 @@ package service
 
 import "time"
 
-// BetweenTicks is more than the cluster's time stands still while it has a leader.
+// BetweenTicks is more than the cluster's time stands still while it has a leader whose saves are quick.
 const BetweenTicks = 500 * time.Millisecond
 
 // Now returns the cluster's time, or this machine's until the node knows that. Between two ticks the
@@ -14,4 +14,14 @@ func (s *Service) Now() time.Time {
 	}
 	present := view.Clock().Present()
 	return present.Add(min(max(now.Sub(present), 0), BetweenTicks))
+}
+
+// Wall returns the time by the node's own clock, which goes on while no tick is saved.
+func (s *Service) Wall() time.Time {
+	if s.wall != nil {
+		if wall, corrected := s.wall(); corrected {
+			return wall
+		}
+	}
+	return time.Now()
 }

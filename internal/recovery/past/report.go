@@ -43,6 +43,8 @@ type Report struct {
 	Copy bool `json:"copy,omitempty"`
 	// Promoted is set if that copy was a mirror's. It is Archived if the promotion has fenced the original and copied the rest.
 	Promoted bool `json:"promoted,omitempty"`
+	// MovedFrom is set if that copy was a standby which its cluster listed. It is the location of that cluster's bucket.
+	MovedFrom string `json:"movedFrom,omitempty"`
 	// EndedLevel is the level of that state.
 	EndedLevel level.Level `json:"endedLevel"`
 	// Reached is the highest index of the old cluster that the bucket knows of.
@@ -243,6 +245,11 @@ func readReport(ctx context.Context, store bucket.Store, epoch uint64) (*Report,
 		}
 	}
 	return report, nil
+}
+
+// ReadReport returns that of the restore which began an epoch, or nil if the bucket has none.
+func (b Bucket) ReadReport(ctx context.Context, epoch uint64) (*Report, error) {
+	return readReport(ctx, b.Store, epoch)
 }
 
 // Write replaces any object at the report's key. The epoch is new, so that is no earlier report.

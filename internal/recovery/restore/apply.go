@@ -48,6 +48,10 @@ func (r *Restore) Apply(ctx context.Context, options Options) error {
 			return err
 		}
 	}
+	claimed, err := r.claimedLevel(ctx)
+	if err != nil {
+		return err
+	}
 	nonce, err := r.fence(ctx)
 	if err != nil {
 		return err
@@ -61,7 +65,7 @@ func (r *Restore) Apply(ctx context.Context, options Options) error {
 		return err
 	}
 	r.inheritHolds()
-	r.inheritStandbys()
+	r.source.InheritStandbys(r.standbys)
 	first := r.source.View()
 	r.Seed, r.SeedIndex, r.RetentionTime = checkpoint.SeedKey(r.newID()), first.Position().Index, past.Instant(first.Clock().Now)
 	r.Start.Orders = past.PointOf(first).Orders
@@ -74,7 +78,7 @@ func (r *Restore) Apply(ctx context.Context, options Options) error {
 	claim := discovery.Claim{
 		Cluster:       discovery.Cluster{ID: r.Cluster, Epoch: r.Start.Epoch},
 		ExpectWriters: cmp.Or(options.ExpectWriters, r.expectedWriters()),
-		Level:         r.Level,
+		Level:         claimed,
 		Seed:          r.Seed,
 	}
 	if err := discovery.Replace(ctx, r.cfg.Store, claim, r.watcher.traces.ClaimETag); err != nil {

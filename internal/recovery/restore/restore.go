@@ -15,6 +15,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/recovery/past"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
 
@@ -60,6 +61,8 @@ type Request struct {
 	KeepLevel bool
 	// Dirs are the directories of writers that have stopped, and Lost the names of those whose directories are gone.
 	Dirs, Lost []string
+	// RemoveStandbys names those that the new epoch is not to list.
+	RemoveStandbys []string
 }
 
 // Restore is a restore that has been worked out, and has changed nothing yet.
@@ -80,6 +83,8 @@ type Restore struct {
 	uncopied map[string]bool
 	// notes are those of the inventory, which Apply writes.
 	notes *deferred
+	// standbys are those of the new epoch.
+	standbys []*logpb.Standby
 }
 
 func newRestore(cfg Config, watcher *watcher) *Restore {
@@ -131,6 +136,9 @@ func planOnce(ctx context.Context, cfg Config, request Request) (*Restore, error
 		return nil, err
 	}
 	if err := r.chooseLevel(request.KeepLevel); err != nil {
+		return nil, err
+	}
+	if err := r.settleStandbys(request.RemoveStandbys); err != nil {
 		return nil, err
 	}
 	if err := r.checkObjects(ctx, request); err != nil {

@@ -3,11 +3,13 @@ package restore
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery/past"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -22,10 +24,12 @@ type Promotion struct {
 	End   archive.Cursor
 	// Lossless is set if the cluster's own archive has been fenced, and the state has all of it.
 	Lossless bool
+	// MovedFrom is the location of the cluster's bucket. It is empty for a copy, beside which the cluster goes on.
+	MovedFrom string
 }
 
-// PlanPromotion works out the restore of a standby. That needs no watch, since nothing is confirmed there. Nor does it need a
-// listing, since a mirror writes a segment only after its objects.
+// PlanPromotion works out the restore of a standby. That needs no watch, since nothing is confirmed there. The objects are the
+// caller's to check.
 func PlanPromotion(ctx context.Context, cfg Config, promotion Promotion) (*Restore, error) {
 	found, err := past.ReadTraces(ctx, cfg.bucket())
 	if err != nil {
@@ -40,9 +44,12 @@ func PlanPromotion(ctx context.Context, cfg Config, promotion Promotion) (*Resto
 	r := newRestore(cfg, &watcher{Config: cfg, traces: found, roll: newRoll(roster.Roster{}, nil)})
 	r.source, r.past = promotion.State, aftermath{source: last, latest: last}
 	r.Source, r.Ended, r.EndedLevel, r.Files = past.PointOf(last), past.PointOf(last), last.Level(), last.Catalog().Len()
-	r.Copy, r.Promoted = true, true
+	r.Copy, r.Promoted, r.MovedFrom = true, true, promotion.MovedFrom
 	r.Archived, r.Lossless, r.EveryPoint = promotion.Lossless, promotion.Lossless, promotion.Lossless
 	if err := r.chooseLevel(false); err != nil {
+		return nil, err
+	}
+	if err := r.settleStandbys(nil); err != nil {
 		return nil, err
 	}
 	if err := r.readEarlierRestores(ctx); err != nil {
@@ -56,7 +63,7 @@ func PlanPromotion(ctx context.Context, cfg Config, promotion Promotion) (*Resto
 	return r, nil
 }
 
-// CheckNoStandby refuses a bucket that its cluster counts on as a standby. A restore would leave that cluster running beside it.
+// CheckNoStandby refuses a bucket that its cluster may count on as a standby. A restore would leave that cluster running beside it.
 func CheckNoStandby(ctx context.Context, store bucket.Store) error {
 	claim, _ := discovery.ReadClaim(ctx, store) // The restore itself says what is wrong with a claim that cannot be read.
 	if claim.Standby.Name == "" {
@@ -65,14 +72,50 @@ func CheckNoStandby(ctx context.Context, store bucket.Store) error {
 	return fmt.Errorf("the bucket is the standby %s of %s: use `keelson promote`, or for a drill copy it with `keelson mirror --once`", claim.Standby.Name, claim.Standby.Primary)
 }
 
-// inheritStandbys keeps every erasure waiting for the buckets that hold the cluster's rows. A promoted standby is none any more.
-func (r *Restore) inheritStandbys() {
-	if r.Level < level.Seven { // No older state has a place for them.
-		return
+// StandbyError refuses a restore to a state that has no place for the cluster's standby.
+type StandbyError struct {
+	Name  string
+	Level level.Level
+}
+
+func (e *StandbyError) Error() string {
+	return fmt.Sprintf("a state of level %d cannot list the standby %s, so its mirror would end, and no delete would reach it", e.Level, e.Name)
+}
+
+// settleStandbys decides which standbys the new epoch lists, and names each that it does not.
+//
+// It keeps every erasure waiting for the buckets that hold the cluster's rows. But a copy is a second cluster, and the standbys
+// stay the first's. A promoted standby is none any more.
+func (r *Restore) settleStandbys(removed []string) error {
+	listed := r.past.latest.Jobs().Standbys()
+	for _, name := range removed {
+		if !slices.ContainsFunc(listed, func(s *logpb.Standby) bool { return s.Name == name }) {
+			return fmt.Errorf("the cluster has no standby named %.80q", name)
+		}
 	}
-	var promoted string
-	if r.watcher.traces.Claim.IsStandby() {
-		promoted = r.cfg.Watch.Place.Location.String()
+	for _, standby := range listed {
+		switch {
+		case r.watcher.traces.Claim.IsStandby() && standby.Location == r.cfg.Watch.Place.Location.String():
+		case r.Copy && r.MovedFrom == "":
+			r.AddCaveat("The standby %s, at %s, stays the original's. The cluster on this copy does not list it.", standby.Name, standby.Location)
+		case slices.Contains(removed, standby.Name):
+			r.AddCaveat("The standby %s is removed. Its objects stay in %s, and are yours to erase.", standby.Name, standby.Location)
+		case r.Level < level.Seven:
+			return &StandbyError{standby.Name, r.Level}
+		default:
+			r.standbys = append(r.standbys, standby)
+		}
 	}
-	r.source.InheritStandbys(r.past.latest, promoted)
+	return nil
+}
+
+// claimedLevel keeps a build that knows nothing of carried originals away from a bucket that may have some.
+func (r *Restore) claimedLevel(ctx context.Context) (level.Level, error) {
+	if r.Level >= level.Seven {
+		return r.Level, nil
+	}
+	for _, err := range bucket.Objects(ctx, r.cfg.Store, bucket.CarriedPrefix) {
+		return level.Seven, err
+	}
+	return r.Level, nil
 }

@@ -184,7 +184,7 @@ func TestARestoreNamesTheHiddenOrdersThatItsSourceMakesFinal(t *testing.T) {
 func (r ruin) promote(t *testing.T) ruin {
 	r.archive(t)
 	end := must(r.chain().End(t.Context())).Cursor
-	check(t, r.chain().FenceFrom(t.Context(), end, 0, ""))
+	must(r.chain().FenceFrom(t.Context(), end, 0, ""))
 	claim, etag, err := discovery.ReadClaimToReplace(t.Context(), r.store)
 	check(t, err)
 	claim.Standby.Promoting = true

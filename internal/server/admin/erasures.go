@@ -52,7 +52,7 @@ func (s Maintenance) ListDeletes(ctx context.Context, req *connect.Request[api.L
 	res.Cluster, res.Time = view.Roster().Cluster, api.TimeOf(view.Clock().Wall)
 	res.NextBeforeIndex = next
 	nameOrderers(view, res.Deletes)
-	health.AwaitStandbys(res.Deletes, listed, s.monitor.Standbys(view))
+	s.monitor.AwaitStandbys(view, res.Deletes, listed)
 	health.AwaitVersions(res.Deletes, listed, s.versions != nil && s.versions.KeepsVersions())
 	slices.SortFunc(res.Deletes, func(a, b *api.Deletion) int { return cmp.Compare(a.Index, b.Index) })
 	return connect.NewResponse(res), nil

@@ -83,7 +83,7 @@ func (m *Monitor) Standbys(view *state.View) (all []*api.Standby) {
 	for i, report := range reports {
 		standby := standbyOf(view, view.Jobs().Standbys()[i], report)
 		if latest != nil {
-			standby.Lag = lagBehind(latest, read, view.Jobs().Standbys()[i], report)
+			standby.Lag = lagBehind(latest, read, m.node.Wall(), view.Jobs().Standbys()[i], report)
 		}
 		all = append(all, standby)
 	}
@@ -91,8 +91,9 @@ func (m *Monitor) Standbys(view *state.View) (all []*api.Standby) {
 }
 
 // lagBehind goes by the cluster's clock, so a mirror that has died shows as lag. That clock stands still between two ticks, and
-// for as long as a node is stale, so both are added. It returns nil if the staleness has no bound.
-func lagBehind(view *state.View, read model.Read, listed *logpb.Standby, report discovery.StandbyReport) *durationpb.Duration {
+// for as long as a node is stale, so both are added. On slow disks even a fresh node's last tick may be of any age, so the node's
+// own clock counts if it is later. It returns nil if the staleness has no bound.
+func lagBehind(view *state.View, read model.Read, now time.Time, listed *logpb.Standby, report discovery.StandbyReport) *durationpb.Duration {
 	if read.Staleness == model.UnknownStaleness {
 		return nil
 	}
@@ -100,7 +101,7 @@ func lagBehind(view *state.View, read model.Read, listed *logpb.Standby, report 
 	if report.Index != 0 {
 		since = report.Wall
 	}
-	return durationpb.New(max(0, time.Duration(view.Clock().Wall-since)+service.BetweenTicks+read.Staleness))
+	return durationpb.New(max(0, time.Duration(view.Clock().Wall-since)+service.BetweenTicks+read.Staleness, time.Duration(now.UnixNano()-since)))
 }
 
 func standbyOf(view *state.View, listed *logpb.Standby, report discovery.StandbyReport) *api.Standby {
@@ -118,10 +119,11 @@ func standbyOf(view *state.View, listed *logpb.Standby, report discovery.Standby
 }
 
 // AwaitStandbys takes back the word "erased" from the deletes whose rows a standby may still hold.
-func AwaitStandbys(deletions []*api.Deletion, erasures []*logpb.Erasure, standbys []*api.Standby) {
-	for i, d := range deletions {
-		for _, standby := range standbys {
-			if d.State == "erased" && standby.ErasedThrough < erasures[i].Finished {
+func (m *Monitor) AwaitStandbys(view *state.View, deletions []*api.Deletion, erasures []*logpb.Erasure) {
+	for i, report := range m.standbys.of(view) {
+		standby := view.Jobs().Standbys()[i]
+		for j, d := range deletions {
+			if d.State == "erased" && (report.Epoch != view.Roster().Epoch || !report.HasErased(erasures[j].Finished)) {
 				d.State, d.WaitsFor = "removed", fmt.Sprintf("the mirror's sweep of the standby %s, at %s", standby.Name, standby.Location)
 			}
 		}

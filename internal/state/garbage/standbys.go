@@ -65,7 +65,16 @@ func (s *State) RemoveStandby(name string) error {
 	return nil
 }
 
-// InheritStandbys gives a restored state the standbys of a later one, but for any at the location of the restored cluster.
-func (s *State) InheritStandbys(later *Bin, location string) {
-	s.standbys = cow.Without(later.standbys, func(standby *logpb.Standby) bool { return standby.Location == location })
+// InheritStandbys gives a restored state some standbys of a later one, in place of its own.
+func (s *State) InheritStandbys(standbys []*logpb.Standby) { s.standbys = standbys }
+
+// HoldsByAge reports whether a backup of a history that a restore has ended still stands. The state lists none of the objects
+// that only that history had, until the sweep has found them.
+func (v *Bin) HoldsByAge(clock jobs.Clock) bool { return v.HeldByAge("", clock) }
+
+// HeldByAge reports whether such a backup may need the object at a key.
+func (v *Bin) HeldByAge(key string, clock jobs.Clock) bool {
+	return slices.ContainsFunc(v.holds, func(h hold) bool {
+		return h.Lost && !isGivenUp(h.Hold) && Stands(h.Hold, clock.Now) && earliestUse(key) <= h.At
+	})
 }

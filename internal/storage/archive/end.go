@@ -18,8 +18,9 @@ type End struct {
 	// Next is what the next segment must follow, or what the stopper does follow. After segments that could not be read,
 	// it has the number of the last of those, and no checksum.
 	Next Cursor
-	// Fenced is set if a restore has ended the chain.
-	Fenced bool
+	// Fenced is set if a restore or a promotion has ended the chain. MovesTo is that of the stopper.
+	Fenced  bool
+	MovesTo string
 }
 
 // End finds the end of the chain from a whole listing. Of a chain that is growing, it finds one that it had meanwhile.
@@ -27,7 +28,7 @@ func (c Chain) End(ctx context.Context) (End, error) { return c.EndBeyond(ctx, 0
 
 // EndBeyond is End for a chain that is known to have had the segment with a number.
 func (c Chain) EndBeyond(ctx context.Context, known uint64) (End, error) {
-	numbers, err := c.Numbers(ctx)
+	numbers, _, err := c.reached(ctx)
 	if err != nil {
 		return End{}, err
 	}
@@ -49,7 +50,7 @@ func (c Chain) EndBeyond(ctx context.Context, known uint64) (End, error) {
 			end.Cursor = s.Cursor
 			break
 		}
-		end.Fenced, end.Next = true, s.After
+		end.Fenced, end.MovesTo, end.Next = true, s.MovesTo, s.After
 		if len(s.Entries) > 0 {
 			end.Cursor = s.Cursor
 			break
@@ -102,9 +103,13 @@ func (c Chain) newestFrom(ctx context.Context, present uint64) (uint64, error) {
 }
 
 func (c Chain) has(ctx context.Context, number uint64) (bool, error) {
-	_, err := c.Read(ctx, number)
-	if err != nil && !isLost(err) {
+	s, err := c.Read(ctx, number)
+	switch {
+	case isLost(err):
+		return !errors.Is(err, bucket.ErrNotFound), nil
+	case err != nil:
 		return false, err
 	}
-	return !errors.Is(err, bucket.ErrNotFound), nil
+	ahead, err := c.liesAhead(ctx, s)
+	return !ahead, err
 }

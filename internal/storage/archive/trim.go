@@ -22,12 +22,15 @@ type Recall func(after, through uint64) (orders []*logpb.Order, all bool)
 // the young ones (see minAge). And it first copies the orders out, which a restore from an older backup must repeat.
 // Those of a segment that cannot be read are recalled, and unless all can be, that object stays.
 func (c Chain) Trim(ctx context.Context, index uint64, recall Recall) error {
-	numbers, err := c.Numbers(ctx)
+	numbers, last, err := c.reached(ctx)
 	if err != nil || len(numbers) == 0 {
 		return err
 	}
 	t := trimmer{Chain: c, recall: recall}
 	unvisited := numbers[:len(numbers)-1]
+	if last != nil && last.wasPutAhead() { // Only the segment before it shows that it has been reached.
+		unvisited = numbers[:max(len(numbers)-2, 0)]
+	}
 	for s, err := range c.ReadEach(ctx, slices.Values(unvisited)) {
 		key := c.Key(unvisited[0])
 		unvisited = unvisited[1:]

@@ -1,0 +1,73 @@
+package mirror_test
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/mirror"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/transfer"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// narrow is a link whose uploads of data share so many bytes a second evenly. The store keeps nothing of one that is broken off.
+type narrow struct {
+	bucket.Client
+	rate              int64
+	underWay, carried atomic.Int64
+}
+
+func (n *narrow) Do(ctx context.Context, r bucket.Request) (bucket.Reply, error) {
+	const step = 50 * time.Millisecond
+	if !r.Op.Writes() || strings.HasPrefix(r.Key, model.OwnPrefix) {
+		return n.Client.Do(ctx, r)
+	}
+	n.underWay.Add(1)
+	defer n.underWay.Add(-1)
+	for left := int64(len(r.Body)); left > 0; {
+		if !machine.Sleep(ctx, step) {
+			return bucket.Reply{}, ctx.Err()
+		}
+		sent := min(left, n.rate/int64(time.Second/step)/n.underWay.Load())
+		left -= sent
+		n.carried.Add(sent)
+		r.Moved.Add(sent)
+	}
+	return n.Client.Do(ctx, r)
+}
+
+func TestANarrowLinkCarriesEachObjectAboutOnce(t *testing.T) {
+	for name, c := range map[string]struct{ objects, bytes, rate int64 }{
+		"a few that take longer than a request may": {3, 512 << 10, 32 << 10},
+		"many small ones": {400, 16 << 10, 640 << 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			atSite(t, func(s *site) {
+				for range c.objects {
+					s.save(make([]byte, c.bytes))
+				}
+				link := &narrow{Client: bucket.ClientOf(s.to), rate: c.rate}
+				standby := transfer.New(machine.System(), bucket.Methods{Client: link}, 4096).As(transfer.Archive).WhileMoving(20 * time.Second)
+				_, err := mirror.Once(s.t.Context(), between(s.from, standby))
+				if all := c.objects * c.bytes; err != nil || link.carried.Load() > all+all/4 {
+					s.t.Errorf("the link has carried %d bytes for %d: %v", link.carried.Load(), all, err)
+				}
+			})
+		})
+	}
+}
+
+func TestACallWhoseBytesHaveStoppedEnds(t *testing.T) {
+	atSite(t, func(s *site) {
+		silent := bucket.Methods{Client: &narrow{Client: bucket.ClientOf(s.to)}}
+		began := time.Now()
+		_, err := transfer.New(machine.System(), silent, 16).As(transfer.Archive).WhileMoving(20*time.Second).Create(s.t.Context(), "key", rows)
+		if took := time.Since(began); err == nil || took != 20*time.Second {
+			s.t.Errorf("it ends after %v with %v", took, err)
+		}
+	})
+}

@@ -1,0 +1,13 @@
+# An undo stopped the standby until it was listed
+
+**Found** by a tester (a model): `undo-stops-the-standby-until-it-is-listed`.
+
+**How it showed.** A large standby took nothing for 8 s after an undo.
+
+**Cause.** An undo of level 6 lists files again with no edit, and the mirror took every undo for such a one. An adoption also read the whole catalog again.
+
+**Fix.** Both ask the history whether the undo was such a one. That needs nothing new in the state.
+
+**Cost.** None.
+
+**Test.** `TestAnUndoNeedsNoListing`.
