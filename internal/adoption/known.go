@@ -36,6 +36,8 @@ type known struct {
 	spent map[model.ID]model.Span
 	// through is an index up to which it has every adoption but the run's own.
 	through uint64
+	// mayRelist is that of the last state that it has learnt from.
+	mayRelist bool
 	// last is the index of the last adoption that it has learnt of, and highestRank that of any claim.
 	last, highestRank uint64
 }
@@ -58,7 +60,7 @@ func (k *known) catchUp(view *state.View) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	isUndone := len(view.Jobs().SwitchedSince(k.through)) > 0
-	if view.RelistedSince(k.through) {
+	if isUndone && (k.mayRelist || view.MayRelist()) {
 		k.through = 0
 	}
 	if isUndone || view.Jobs().LastAdoption() > k.through {
@@ -89,7 +91,7 @@ func (k *known) outranks(rank uint64) bool {
 
 func (k *known) learn(view *state.View) {
 	k.last, k.erased = view.Jobs().LastAdoption(), map[uint64][]model.Delete{}
-	k.spent = map[model.ID]model.Span{}
+	k.spent, k.mayRelist = map[model.ID]model.Span{}, view.MayRelist()
 	before := len(k.claims)
 	for file := range view.Catalog().Outside(ownFolder(view), k.through) {
 		k.add(file.Key, file.Table, live)

@@ -132,7 +132,7 @@ func (m *mirror) take(segment *archive.Segment, read *sighting) error {
 		s.stopper, s.isBehind = segment, false
 		return nil
 	}
-	before := s.state.Position().Index
+	before := s.state.View()
 	err := replay(s.state, segment, func(e archive.Entry) {
 		if e.Index <= m.end.Last.Index {
 			return
@@ -149,8 +149,8 @@ func (m *mirror) take(segment *archive.Segment, read *sighting) error {
 	if err != nil {
 		return err
 	}
-	if view := s.state.View(); view.RelistedSince(max(before, m.end.Last.Index)) {
-		m.backlog.unlisted = view.Jobs().LastSwitch()
+	if now := s.state.View().Jobs().LastSwitch(); before.MayRelist() && now > max(before.Position().Index, m.end.Last.Index) {
+		m.backlog.unlisted = now
 	}
 	s.cursor, s.isNews = segment.Cursor, true
 	return nil

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 )
@@ -23,19 +24,9 @@ func (v *View) ErasuresWithObjects(most int) (ranges [][2]uint64) {
 	return ranges
 }
 
-// RelistedSince reports whether an undo may have listed files again after an index, with no edit that adds them. Only one that
-// switches histories does. Any other shows rows whose files never left the catalog.
-func (v *View) RelistedSince(index uint64) bool {
-	if v.jobs.LastSwitch() <= index {
-		return false
-	}
-	for order := range v.jobs.Orders() {
-		if order.Index <= index || order.GetUndo() != nil {
-			return order.Index > index
-		}
-	}
-	return true
-}
+// MayRelist reports whether an undo around this state may list files again, with no edit that adds them. Only one of level 6
+// does. A later one shows rows whose files never left the catalog.
+func (v *View) MayRelist() bool { return v.Level() <= level.Six || v.jobs.Undo() != nil }
 
 // InheritStandbys is garbage.State.InheritStandbys, for the first state of an epoch.
 func (s *State) InheritStandbys(standbys []*logpb.Standby) {

@@ -6,7 +6,7 @@
 
 **Cause.** An undo of level 6 lists files again with no edit, and the mirror took every undo for such a one. An adoption also read the whole catalog again.
 
-**Fix.** Both ask the history whether the undo was such a one. That needs nothing new in the state.
+**Fix.** Both ask whether the state can have had such an undo, which needs nothing new in it. To ask the history was tried, but that records both kinds alike.
 
 **Cost.** None.
 
