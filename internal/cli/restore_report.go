@@ -60,6 +60,7 @@ func printPlan(out io.Writer, r past.Report, dryRun bool) {
 			fmt.Fprintf(out, "Any delete between index %d and %d may be lost, since the bucket has no whole record of the orders there. Unless it has been repeated, its rows are back.\n", gap.After, gap.Before)
 		}
 	}
+	printAny(out, "Orders that are undone again, as they were in the old cluster", r.UndoneAgain, func(index uint64) string { return fmt.Sprint("index ", index) })
 	printAny(out, "Later deletes, which are applied again unless --undo names them", r.Deletes, describeLaterDelete)
 	printAny(out, "Retentions that are changed, since they would take rows that the old cluster kept", r.Eased, describeEased)
 	printAny(out, "Prefixes that are not swept, since the old cluster had stopped that", r.Unswept, func(prefix string) string { return printable(cmp.Or(prefix, "/")) })

@@ -63,7 +63,7 @@ type operator struct {
 
 	backups []saved
 	// events are those that the cluster must show, and deletes all that any of its epochs has confirmed, but for those
-	// that were undone and have not become final since.
+	// that were undone.
 	events, deletes []event
 	// open holds the ids of those among the events that can be undone. Only the histories of second thoughts keep it.
 	open       map[string]bool
@@ -78,7 +78,8 @@ type saved struct {
 	file   []byte
 	index  uint64
 	events []event
-	open   map[string]bool
+	// open holds the deletes that it can undo.
+	open map[string]uint64
 }
 
 // obeys reports whether a delete is in force in the backup.
@@ -123,7 +124,7 @@ func (o *operator) setPolicies() (err error) {
 func (o *operator) backUp() error {
 	o.say("backup %d", len(o.backups))
 	err := o.player.backUp(24 * time.Hour)
-	o.backups = append(o.backups, saved{o.backup.stored.Bytes(), o.cluster.replica.Position().Index, slices.Clone(o.events), maps.Clone(o.open)})
+	o.backups = append(o.backups, saved{o.backup.stored.Bytes(), o.cluster.replica.Position().Index, slices.Clone(o.events), o.revocable()})
 	return err
 }
 
@@ -337,7 +338,8 @@ func (o *operator) expect(backup saved, way, undo int) (undone []uint64, afterwa
 	candidates := slices.DeleteFunc(slices.Clone(o.events), func(e event) bool { return e.erases == nil })
 	if way >= toABackup {
 		candidates = slices.DeleteFunc(slices.Clone(o.deletes), backup.obeys)
-		o.events = slices.Concat(backup.events, candidates)
+		wasUndone := func(e event) bool { return backup.open[e.id] != 0 && !slices.ContainsFunc(o.deletes, e.is) }
+		o.events = slices.Concat(slices.DeleteFunc(slices.Clone(backup.events), wasUndone), candidates)
 	}
 	if undo >= min(3, len(candidates)) {
 		return nil, ""

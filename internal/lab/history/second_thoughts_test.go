@@ -16,7 +16,7 @@ import (
 
 // In these histories an operator keeps changing their mind about a few deletes. They undo them, erase them and let their windows
 // pass, and in between they restore back and forward. The last word on a delete counts, in whichever epoch it was said: once it
-// has become final every restored state obeys it for good, and once it is undone no restore repeats it or makes it final.
+// has become final every restored state obeys it for good, and once it is undone no restored state obeys it that can undo it.
 
 const shortWindow = 3 * time.Minute
 
@@ -111,18 +111,10 @@ func (o *operator) revocable() map[string]uint64 {
 	return indexes
 }
 
-// noteFinal takes a running cluster's word for when a delete has become final. No earlier undo of it counts from then on.
+// noteFinal takes a running cluster's word for when a delete has become final.
 func (o *operator) noteFinal() {
 	revocable := o.revocable()
-	for _, e := range o.events {
-		if !o.open[e.id] || revocable[e.id] != 0 {
-			continue
-		}
-		delete(o.open, e.id)
-		if !slices.ContainsFunc(o.deletes, e.is) {
-			o.deletes = append(o.deletes, e)
-		}
-	}
+	maps.DeleteFunc(o.open, func(id string, _ bool) bool { return revocable[id] == 0 })
 }
 
 // restoreAndCheck demands the right rows at once, and that just the right deletes can be undone.
@@ -138,12 +130,8 @@ func (o *operator) restoreAndCheck() error {
 	}
 	backup, open := o.backups[from], map[string]bool{}
 	for _, e := range o.events {
-		mayBeUndone := o.open[e.id]
-		if way >= toABackup && e.erases != nil && backup.obeys(e) {
-			wasUndone := !slices.ContainsFunc(o.deletes, e.is)
-			mayBeUndone = backup.open[e.id] && (mayBeUndone || wasUndone)
-		}
-		if mayBeUndone {
+		isFinalInSource := way >= toABackup && backup.obeys(e) && backup.open[e.id] == 0
+		if o.open[e.id] && !isFinalInSource {
 			open[e.id] = true
 		}
 	}

@@ -66,9 +66,11 @@ type Report struct {
 	// Undone holds the indexes that this restore and the earlier ones have left out or revived. None is repeated, unless it comes
 	// to be Overruled.
 	Undone []uint64 `json:"undone,omitempty"`
-	// Revived are the deletes that were undone, and that the source obeys all the same. Each can be undone again, by its RepeatedAt.
+	// UndoneAgain holds the indexes of the source's orders that the restore takes back, as the old cluster had.
+	UndoneAgain []uint64 `json:"undoneAgain,omitempty"`
+	// Revived are the deletes that were undone, and that stand all the same, at their RepeatedAt, since the source refuses their undo.
 	Revived []Delete `json:"revived,omitempty"`
-	// Overruled are the deletes that have become final while they were revived. No undo from before that counts.
+	// Overruled are the deletes that an order has made final while they were revived. No undo from before that counts.
 	Overruled []Delete `json:"overruled,omitempty"`
 
 	// Deletes are those that came after the source, and those that an earlier restore could not apply to it.

@@ -116,7 +116,7 @@ func (r *Restore) coverHeld() {
 	if r.Lossless {
 		return
 	}
-	for _, view := range []*state.View{r.past.source, r.past.latest} {
+	for _, view := range []*state.View{r.past.stored, r.past.latest} {
 		r.source.CoverDead(view)
 		for file := range audit.FilesOf(view) {
 			r.source.Cover(file.Key, file.Index)

@@ -154,7 +154,10 @@ func TestAnUndoOnTheWayForwardIsNotTooLate(t *testing.T) {
 			back.Undo = []uint64{mistake}
 		}
 		forward := restore.Request{To: r.State.Position().Index}
-		r.restore(t, back).restore(t, forward).undo(t, mistake).shows(t, 1, 2)
+		if r = r.restore(t, back).restore(t, forward); !leftOut {
+			r.undo(t, mistake)
+		}
+		r.shows(t, 1, 2)
 	}
 }
 

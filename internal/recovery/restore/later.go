@@ -21,8 +21,10 @@ import (
 
 // aftermath is what the bucket shows of the history that a restore ends.
 type aftermath struct {
-	// source is the state that is restored, before it is changed. latest is the newest that could be rebuilt.
-	source, latest *state.View
+	// stored is the state that is restored, as the old cluster had it. source is the same until undoAgain has taken orders back.
+	stored, source *state.View
+	// latest is the newest state that could be rebuilt.
+	latest *state.View
 	// fork is a survivor's state that is of disks which were rolled back, or nil.
 	fork *state.View
 	// orders are all that are known from after the source, oldest first.
@@ -41,8 +43,13 @@ func (p *aftermath) beyondLatest() []*logpb.Order {
 	return slices.DeleteFunc(slices.Clone(p.orders), func(order *logpb.Order) bool { return order.Index <= p.latest.Position().Index })
 }
 
-// carryOver finds what the source must take over from the history after it.
-func (r *Restore) carryOver(ctx context.Context, undo []uint64) error {
+// carryOver finds what the source must take over from the history after it. A restore and a promotion share these steps.
+func (r *Restore) carryOver(ctx context.Context, undo []uint64) (err error) {
+	r.past.stored = r.past.source
+	r.planStart()
+	if r.past.firstIndexes, err = r.history.FirstIndexes(ctx); err != nil {
+		return err
+	}
 	if err := r.readEarlierRestores(ctx); err != nil {
 		return err
 	}
@@ -58,13 +65,16 @@ func (r *Restore) carryOver(ctx context.Context, undo []uint64) error {
 		r.past.dropUndone()
 		r.Deletes = slices.Concat(r.Deletes, r.owedDeletes(), r.withOverruled(r.past.deletes()))
 		r.fitToLevel()
-		r.Eased, r.Unswept = r.past.easedRetentions(), r.past.stoppedPrefixes()
 	}
 	undone, err := r.leaveOutUndone(undo)
 	if err != nil {
 		return err
 	}
 	if !r.Lossless {
+		if err := r.undoAgain(undone); err != nil {
+			return err
+		}
+		r.Eased, r.Unswept = r.past.easedRetentions(), r.past.stoppedPrefixes()
 		r.keepUndoWindows(undone)
 		r.revive(undone)
 	}
@@ -73,6 +83,7 @@ func (r *Restore) carryOver(ctx context.Context, undo []uint64) error {
 	r.nameUndone(undone)
 	r.findDoubts(ctx)
 	r.Reloaded = r.reloadedRanges()
+	r.boundKnownDeletes()
 	return nil
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery/past"
-	"github.com/tidewell-grid/keelson/internal/recovery/restore"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
@@ -88,8 +87,8 @@ func TestAnUndoneDeleteThatStoodAgainIsNamedWhenItsRowsReturn(t *testing.T) {
 	r.checkpoint(t)
 	backup := r.backUp(t)
 	erasure := r.byMistake().erase(t, "wind", firstHour)
-	r.undo(t, erasure)
-	r = r.restore(t, restore.Request{To: erasure})
+	between := r.backUp(t)
+	r = r.undo(t, erasure).revive(t, between)
 	r.shows(t)
 	r = r.restore(t, from(backup))
 	if r.shows(t, 1); len(r.report.Deletes) != 1 || r.report.Deletes[0].NotApplied == "" {

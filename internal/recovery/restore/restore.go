@@ -124,13 +124,6 @@ func planOnce(ctx context.Context, cfg Config, request Request) (*Restore, error
 	if err := r.history.CheckLineage(ctx); err != nil {
 		return nil, err
 	}
-	if r.past.firstIndexes, err = r.history.FirstIndexes(ctx); err != nil {
-		return nil, err
-	}
-	request.Undo = slices.Clone(request.Undo)
-	for i, index := range request.Undo {
-		request.Undo[i] = r.past.firstIndex(index)
-	}
 	request, err = r.chooseSource(ctx, request)
 	if err != nil {
 		return nil, err
@@ -152,7 +145,6 @@ func planOnce(ctx context.Context, cfg Config, request Request) (*Restore, error
 		return nil, err
 	}
 	r.recallIDs()
-	r.planStart()
 	if err := r.planRepeats(request); err != nil {
 		return nil, err
 	}
@@ -198,7 +190,7 @@ func (r *Restore) recallIDs() {
 	}
 }
 
-// planStart places the new epoch above all that is known of the old ones, and notes what is unknown below it.
+// planStart places the new epoch above all that is known of the old ones.
 func (r *Restore) planStart() {
 	found := r.watcher.traces
 	found.Note(found.Epoch, found.End.Last.Term, found.End.Last.Index)
@@ -214,6 +206,10 @@ func (r *Restore) planStart() {
 		Index: (found.Reached.Index/indexLeap + 2) * indexLeap,
 		Term:  (found.Reached.Term/termLeap + 2) * termLeap,
 	}
+}
+
+// boundKnownDeletes notes up to where every confirmed delete is known.
+func (r *Restore) boundKnownDeletes() {
 	if r.DeletesKnown = r.Ended.Index; !r.Archived {
 		r.DeleteGaps = append(r.DeleteGaps, past.Gap{After: r.Ended.Index, Before: r.Start.Index})
 	}

@@ -52,14 +52,9 @@ func PlanPromotion(ctx context.Context, cfg Config, promotion Promotion) (*Resto
 	if err := r.settleStandbys(nil); err != nil {
 		return nil, err
 	}
-	if err := r.readEarlierRestores(ctx); err != nil {
+	if err := r.carryOver(ctx, nil); err != nil {
 		return nil, err
 	}
-	if err := r.settleRevived(ctx); err != nil {
-		return nil, err
-	}
-	r.findDoubts(ctx)
-	r.planStart()
 	return r, nil
 }
 

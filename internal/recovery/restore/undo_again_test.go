@@ -35,21 +35,20 @@ func TestNoLaterRestoreRepeatsAnOrderWhoseRepeatWasUndone(t *testing.T) {
 	}
 }
 
-// A restore has given up the undo, and the delete has then become final.
+// revive restores a backup as the last release did, which gave up the undos after it.
+func (r ruin) revive(t *testing.T, backup *state.State) ruin {
+	plan := must(r.plan(t, from(backup)))
+	plan.GiveUpUndos(backup)
+	return r.apply(t, plan, restore.Options{})
+}
+
+// A restore has given up the undo, and the delete has then been erased.
 func TestADeleteThatWasOnceUndoneStaysFinal(t *testing.T) {
-	for name, end := range map[string]func(ruin, uint64){
-		"--erase":           func(r ruin, index uint64) { r.finalize(t, index) },
-		"its window passes": func(r ruin, _ uint64) { r.Pass(0); r.Pass(undoWindow) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			r, mistake := mistaken(t)
-			first, second := r.backUp(t), r.backUp(t)
-			r = r.undo(t, mistake).restore(t, from(first))
-			end(r, mistake)
-			r = r.restore(t, from(second))
-			r.refusesUndo(t, "too late", mistake)
-		})
-	}
+	r, mistake := mistaken(t)
+	first, second := r.backUp(t), r.backUp(t)
+	r = r.undo(t, mistake).revive(t, first)
+	r.finalize(t, mistake)
+	r.restore(t, from(second)).refusesUndo(t, "too late", mistake)
 }
 
 func TestARestoreRepeatsADeleteThatWasUndoneAndThenErased(t *testing.T) {
@@ -58,7 +57,8 @@ func TestARestoreRepeatsADeleteThatWasUndoneAndThenErased(t *testing.T) {
 	r.checkpoint(t)
 	before := r.backUp(t)
 	mistake := r.byMistake().erase(t, "wind", firstHour)
-	r = r.undo(t, mistake).restore(t, restore.Request{To: mistake})
+	between := r.backUp(t)
+	r = r.undo(t, mistake).revive(t, between)
 	r.finalize(t, mistake)
 	r.restore(t, from(before)).shows(t)
 }
@@ -71,8 +71,9 @@ func revived(t *testing.T, err func(ruin) uint64) (r ruin, mistake uint64, befor
 	r.checkpoint(t)
 	before = r.backUp(t)
 	mistake = err(r.byMistake())
+	between := r.backUp(t)
 	after = r.undo(t, mistake).backUp(t)
-	return r.restore(t, restore.Request{To: mistake}), mistake, before, after
+	return r.revive(t, between), mistake, before, after
 }
 
 func eachMistake(t *testing.T, test func(*testing.T, func(ruin) uint64)) {
@@ -85,19 +86,29 @@ func (r ruin) outwait() {
 	r.Pass(undoWindow)
 }
 
-func TestNoRestoreBringsBackTheRowsOfARevivedDeleteWhoseWindowHasPassed(t *testing.T) {
+func TestNoRestoreBringsBackTheRowsOfARevivedDeleteThatWasErased(t *testing.T) {
 	eachMistake(t, func(t *testing.T, err func(ruin) uint64) {
 		for _, forward := range []bool{false, true} {
-			r, _, first, second := revived(t, err)
+			r, mistake, first, second := revived(t, err)
 			if forward {
 				first, second = second, first
 			}
-			r.outwait()
+			r.finalize(t, mistake)
 			r = r.restore(t, toTheEnd).restore(t, from(first))
 			r.shows(t)
 			r.refusesUndo(t, "too late", r.report.Deletes[0].RepeatedAt)
 			r.restore(t, from(second)).shows(t)
 		}
+	})
+}
+
+func TestAWindowThatPassesOverrulesNoUndo(t *testing.T) {
+	eachMistake(t, func(t *testing.T, err func(ruin) uint64) {
+		r, _, before, after := revived(t, err)
+		r.outwait()
+		r = r.restore(t, from(after))
+		r.shows(t, 1)
+		r.restore(t, from(before)).shows(t, 1)
 	})
 }
 
@@ -134,10 +145,10 @@ func TestAnUndoInOneHistoryCountsInTheOther(t *testing.T) {
 	before, again := r.backUp(t), r.backUp(t)
 	mistake := r.byMistake().erase(t, "wind", firstHour)
 	r = r.restore(t, from(before))
-	repeat, repeated := r.report.Deletes[0].RepeatedAt, r.backUp(t)
+	repeated := r.backUp(t)
 	r = r.restore(t, restore.Request{To: mistake}).undo(t, mistake).restore(t, from(again))
 	r.shows(t, 1)
-	r.restore(t, from(repeated)).undo(t, repeat).shows(t, 1)
+	r.restore(t, from(repeated)).shows(t, 1)
 }
 
 func TestACopyFromAfterAnUndoRepeatsTheDeleteOnceItIsRevived(t *testing.T) {
@@ -195,10 +206,10 @@ func (r ruin) promote(t *testing.T) ruin {
 
 func TestAPromotionPassesOnWhatBecameOfARevivedDelete(t *testing.T) {
 	erase := func(r ruin) uint64 { return r.erase(t, "wind", firstHour) }
-	r, _, before, _ := revived(t, erase)
-	r.outwait()
+	r, mistake, before, _ := revived(t, erase)
+	r.finalize(t, mistake)
 	r.promote(t).restore(t, from(before)).shows(t)
 
-	r, mistake, before, _ := revived(t, erase)
+	r, mistake, before, _ = revived(t, erase)
 	r.undo(t, mistake).promote(t).restore(t, from(before)).shows(t, 1)
 }

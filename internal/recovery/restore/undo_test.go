@@ -208,7 +208,6 @@ func TestNoRestoreLetsAFinalDeleteBeUndone(t *testing.T) {
 		final bool
 	}{
 		"nothing":           {func(r ruin, _ uint64) { r.save(t, at(5)) }, false},
-		"an undo":           {func(r ruin, index uint64) { r.undo(t, index) }, false},
 		"--erase":           {func(r ruin, index uint64) { r.finalize(t, index) }, true},
 		"its window passes": {func(r ruin, _ uint64) { r.Pass(0); r.Pass(undoWindow) }, true},
 	} {
@@ -249,27 +248,7 @@ func TestNoLaterRestoreRepeatsAnUndoneDelete(t *testing.T) {
 	if _, err := r.plan(t, restore.Request{From: &past.Backup{State: after}, Undo: []uint64{mistake}}); err == nil {
 		t.Error("a backup that has obeyed the delete was to undo it")
 	}
-	if plan := must(r.plan(t, from(after))); len(plan.Caveats) != 1 {
-		t.Errorf("the report is %+v", plan.Report)
-	}
-}
-
-// The backup has the mistake and not its undo, so the mistake would become final again.
-func TestARestoreSaysWhatBecomesOfAnOrderWhoseUndoItGivesUp(t *testing.T) {
-	for advice, err := range map[string]func(ruin) uint64{
-		"run `keelson undo %d` again":       func(r ruin) uint64 { return r.erase(t, "wind", firstHour) },
-		"go back to before index %d, or to": func(r ruin) uint64 { return r.drop(t, "wind") },
-	} {
-		r := newRuin(t)
-		r.save(t, at(1))
-		r.checkpoint(t)
-		mistake := err(r.byMistake())
-		backup := r.backUp(t)
-		plan := must(r.undo(t, mistake).plan(t, from(backup)))
-		if len(plan.Caveats) != 1 || !strings.Contains(plan.Caveats[0], fmt.Sprintf(advice, mistake)) {
-			t.Errorf("the report says %q", plan.Caveats)
-		}
-	}
+	r.restore(t, from(after)).shows(t, 1)
 }
 
 func TestALongerWindowOffersNoUndoThatIsTooLate(t *testing.T) {

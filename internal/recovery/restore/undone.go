@@ -12,13 +12,14 @@ import (
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
 )
 
-// The last word on a delete counts, in whichever epoch it was said. An undo keeps every later restore from repeating the delete.
-// But a restore to a state from before that undo revives the delete, which may then become final. That overrules the undo.
+// An operator's last word on a delete counts, in whichever epoch it was said, and a window that passes is no such word. An undo keeps
+// every later restore from repeating the delete, and is applied again to a source that lacks it. Where that is refused, or an earlier
+// release has not tried it, the delete is revived. Only an order that makes it final then overrules the undo.
 //
-// A window passes without any order, so the reports carry these facts. Each lists the deletes that are revived in its
-// epoch, and the next restore sees what became of them. They all know a delete by the index at which it was first saved.
+// Each report lists the deletes that are revived in its epoch, and the next restore sees what became of them. They all know
+// a delete by the index at which it was first saved.
 
-// settleRevived moves to Overruled the revived deletes that have become final in the ended epoch. It keeps those that are still open.
+// settleRevived moves to Overruled the revived deletes that an order of the ended epoch has made final. It keeps those that are still open.
 func (r *Restore) settleRevived(ctx context.Context) error {
 	open := r.past.revocableDeletes()
 	isOpen := func(d past.Delete) bool { return open[d.ParsedID()] }
@@ -31,10 +32,8 @@ func (r *Restore) settleRevived(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	undone := leftOutBy(orders)
-	sawEpoch := r.past.latest.Roster().Epoch == r.Ended.Epoch // An earlier state shows no window that has passed since.
 	for _, d := range ended {
-		if makesFinal(orders, d.RepeatedAt) || sawEpoch && !slices.Contains(undone, d.RepeatedAt) {
+		if makesFinal(orders, d.RepeatedAt) {
 			d.RepeatedAt = 0
 			r.Overruled = append(r.Overruled, d)
 		}
@@ -129,14 +128,15 @@ func (r *Restore) leaveOutUndone(asked []uint64) (map[uint64]bool, error) {
 	for _, d := range r.Overruled {
 		delete(undone, d.Index)
 	}
+	r.Undone = slices.DeleteFunc(r.Undone, func(index uint64) bool { return !undone[index] })
 	for _, index := range asked {
+		index = r.past.firstIndex(index)
 		if err := r.checkLeftOut(index); err != nil {
 			return nil, err
 		}
-		undone[index] = true
+		undone[index], r.Undone = true, append(r.Undone, index)
 		r.Overruled = slices.DeleteFunc(r.Overruled, hasIndex(index))
 	}
-	r.Undone = slices.DeleteFunc(slices.Concat(r.Undone, asked), func(index uint64) bool { return !undone[index] })
 	for i, d := range r.Deletes {
 		if undone[d.Index] && !d.Earlier {
 			r.Deletes[i].NotApplied = past.UndoneByOperator
@@ -198,15 +198,12 @@ func (r *Restore) nameUndone(undone map[uint64]bool) {
 	}
 }
 
-// adviseOnUndone says how to keep the rows that an order hides in the source, whose undo the restore gives up.
+// adviseOnUndone says how to keep the rows that an order hides in the source, which refuses to undo it.
 func (p *aftermath) adviseOnUndone(index uint64) string {
-	switch record := p.source.Jobs().Revocable(index); {
-	case len(record.GetSpans()) > 0:
-		return fmt.Sprintf(" IT CANNOT BE UNDONE after this restore. To keep its rows, go back to before index %d, or to after its undo.", index)
-	case record.GetKind() == logpb.Revocable_KIND_DELETE:
-		return fmt.Sprintf(" To keep its rows, run `keelson undo %d` again before it is final.", index)
+	if record := p.source.Jobs().Revocable(index); record == nil || isPolicy(record) {
+		return ""
 	}
-	return ""
+	return fmt.Sprintf(" IT CANNOT BE UNDONE THERE, since later commands depend on it. To keep its rows, go back to before index %d, or to after its undo.", index)
 }
 
 // firstIndex returns the one at which an order was first saved. Only a delete that a restore has repeated has another.

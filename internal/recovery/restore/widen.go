@@ -1,16 +1,13 @@
 package restore
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 
 	"github.com/tidewell-grid/keelson/internal/recovery/past"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
-	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 )
 
 // WidenedError refuses a restore that would take points which nobody deleted, since a repeated delete cuts a window that
@@ -115,13 +112,9 @@ func (r *Restore) rehearse() ([]past.Delete, error) {
 	if !repeats || len(r.past.source.Jobs().Links()) == 0 {
 		return slices.Clone(r.Deletes), nil
 	}
-	var stored bytes.Buffer
-	if err := snapshot.Write(&stored, r.past.source); err != nil {
-		return nil, fmt.Errorf("copy the restored state: %w", err)
-	}
-	trial, err := snapshot.ReadBeside(&stored, r.past.source, math.MaxUint64)
+	trial, err := copyOf(r.past.source)
 	if err != nil {
-		return nil, fmt.Errorf("copy the restored state: %w", err)
+		return nil, err
 	}
 	report := r.Report
 	report.Deletes, report.Start.Time = slices.Clone(r.Deletes), r.now().UTC()

@@ -8,7 +8,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
-	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -21,13 +20,9 @@ func (r *Restore) keepUndoWindows(undone map[uint64]bool) {
 		delete(open, d.ParsedID())
 	}
 	for _, order := range p.source.Jobs().Revocables() {
-		var stands bool
-		if id, deletes := ids[order.Index]; deletes {
-			stands = open[id] || undone[p.firstIndex(order.Index)]
-		} else {
-			stands = order.Undone || p.isRevocable(order.Index) || p.undoCounts(order.Index)
-		}
-		if !stands {
+		id, deletes := ids[order.Index]
+		isOpen := deletes && open[id] || !deletes && p.isRevocable(order.Index)
+		if !isOpen && !order.Undone && !p.undoCounts(order, undone) {
 			r.Final = append(r.Final, order.Index)
 		}
 	}
@@ -45,17 +40,12 @@ func (r *Restore) hasUndoWindow() bool {
 	return r.Level >= level.Seven && r.past.source.UndoWindow() > 0
 }
 
-// undoCounts is for an order of the source that is no delete. It reports whether the cluster has undone it, unless a restore
-// has given that undo up and the order has then become final.
-func (p *aftermath) undoCounts(index uint64) bool {
-	if !slices.Contains(p.undone, index) {
-		return false
+// undoCounts reports whether the last word on an order of the source is an undo. It takes the result of leaveOutUndone.
+func (p *aftermath) undoCounts(order *logpb.Revocable, undone map[uint64]bool) bool {
+	if order.Kind == logpb.Revocable_KIND_DELETE || order.Kind == logpb.Revocable_KIND_DROP {
+		return undone[p.firstIndex(order.Index)]
 	}
-	if slices.Contains(p.stillUndone, index) {
-		return true
-	}
-	hasLapsed := len(archive.OrdersBetween(p.latest, index-1, index)) > 0 && p.latest.Jobs().Revocable(index) == nil
-	return !hasLapsed && !makesFinal(p.orders, index)
+	return undone[order.Index] && (slices.Contains(p.stillUndone, order.Index) || !makesFinal(p.orders, order.Index))
 }
 
 // revocableDeletes returns the deletes and drops that the old cluster could still undo. It goes by their ids, since a restore

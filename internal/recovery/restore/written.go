@@ -83,7 +83,7 @@ func (r *Restore) narrowToWritten(ctx context.Context, lost ...*hulls) {
 
 // readWritten passes on each file that a change has tried to add after the source. It fails unless that is all of them.
 func (r *Restore) readWritten(ctx context.Context, note func(model.File)) error {
-	source := r.past.source
+	source := r.past.stored
 	if !r.Archived || source.Level() < level.Five {
 		return past.ErrWritesUnknown
 	}

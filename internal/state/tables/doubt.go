@@ -31,7 +31,7 @@ func (s *State) ForgetSince(since int64, withFiles iter.Seq[string], env jobs.En
 		for r := range s.RollupsOf(t.Name) {
 			delay = max(delay, r.Delay)
 		}
-		s.doubt(t.Name, model.Span{Min: spans.Plus(min(since, env.Clock.Wall), -delay), Max: env.Clock.Latest()})
+		s.doubtForGood(t.Name, model.Span{Min: spans.Plus(min(since, env.Clock.Wall), -delay), Max: env.Clock.Latest()})
 	}
 }
 
@@ -144,7 +144,35 @@ func (v *View) isDoubted(table string, span model.Span) bool {
 // Doubt is for the first state of an epoch. It records that the raw table below a table may lack points in a span.
 func (s *State) Doubt(table string, span model.Span) {
 	if root := s.Root(table); s.checkRoom(root) == nil {
-		s.doubt(root, span)
+		s.doubtForGood(root, span)
+	}
+}
+
+// doubtForGood is doubt for a restore. No undo ends it.
+func (s *State) doubtForGood(table string, span model.Span) {
+	s.doubt(table, span)
+	s.amendBefore(table, func(t *Table) {
+		if t.Rollup != nil {
+			t.Rollup.windows.Withheld(span)
+		} else {
+			t.loseRows(span)
+		}
+	})
+}
+
+// amendBefore changes a raw table and its rollups as each undo would put them back.
+func (s *State) amendBefore(table string, change func(*Table)) {
+	for _, guard := range s.guardsOf(table) {
+		if len(guard.Before) == 0 || guard.Tables[0] != table {
+			continue
+		}
+		record := s.amend(guard.Index)
+		for i, before := range record.Before {
+			was := Table{Name: before.Name}
+			was.load(before)
+			change(&was)
+			record.Before[i] = was.proto()
+		}
 	}
 }
 
@@ -153,16 +181,22 @@ func (s *State) DoubtAll(env jobs.Env) {
 	s.untracedUntil = max(s.untracedUntil, env.Clock.Latest())
 	for _, t := range s.SortedTables() {
 		if t.Rollup == nil {
-			s.doubt(t.Name, spans.Through(s.untracedUntil))
+			s.doubtForGood(t.Name, spans.Through(s.untracedUntil))
 		}
 	}
 }
 
 // MarkGone is for the first state of an epoch. It keeps any new rollup of a raw table from being called whole in a span.
 func (s *State) MarkGone(table string, span model.Span) {
-	if s.Table(table).Rollup == nil && s.checkRoom(table) == nil {
-		s.markGone(table, span)
+	if s.Table(table).Rollup != nil || s.checkRoom(table) != nil {
+		return
 	}
+	s.markGone(table, span)
+	s.amendBefore(table, func(t *Table) {
+		if t.Rollup == nil {
+			t.loseRows(span)
+		}
+	})
 }
 
 // Loss is a span in which a raw table may have been given points of which it has no trace.

@@ -104,11 +104,6 @@ func (s *State) obstructMarks(table string, span model.Span, what string, env jo
 	}
 }
 
-// NoteRestore is for a restore that gives up points, and so puts windows in doubt that an undo would call whole again.
-func (s *State) NoteRestore(env jobs.Env) {
-	s.obstruct(slices.DeleteFunc(slices.Clone(s.revocables), func(g *logpb.Revocable) bool { return len(g.Spans) == 0 }), "a restore that went back", env)
-}
-
 // NoteCopy follows a copy from a backup, which is only allowed into a table with no rows.
 func (s *State) NoteCopy(table string, env jobs.Env) {
 	s.obstructMarks(table, model.AllTime(), "a copy from a backup", env)

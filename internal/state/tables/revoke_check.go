@@ -263,6 +263,9 @@ func (v *View) endsCleared(r *Tier, undone []uint64) bool {
 
 // clearings returns an obstacle for each rollup that has made windows without an order's rows, and could not make them again.
 func (v *View) clearings(record *logpb.Revocable, undone []uint64) (obstacles []*logpb.Revocable_Obstacle) {
+	if v.restoring { // The old cluster had set it again. Until this one does, those windows are not whole.
+		return nil
+	}
 	for _, name := range record.Tables {
 		for _, hidden := range v.Table(name).deletesAt(record.Index) {
 			for r := range v.above(name) {

@@ -58,8 +58,9 @@ func (t *Table) LostRows() []model.Span {
 }
 
 // markGone records that a raw table lacks saved points for good.
-func (s *State) markGone(table string, span model.Span) {
-	t := s.edit(table)
+func (s *State) markGone(table string, span model.Span) { s.edit(table).loseRows(span) }
+
+func (t *Table) loseRows(span model.Span) {
 	t.gone.Add(span)
 	t.dropped = false
 }
