@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
 	"github.com/tidewell-grid/keelson/internal/storage/log"
+	"github.com/tidewell-grid/keelson/internal/storage/log/record"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -27,11 +28,21 @@ type Remains struct {
 	Kept bool
 	// Log is zero if the writer had yet to receive a state.
 	Log archive.Tail
-	// Spoiled is set if the log may have lost its last batch.
+	// Spoiled is set if the log may have lost its last batch, or ends at a damaged one.
 	Spoiled bool
 
 	dir directory
 }
+
+// UnreadError says that a writer's directory is there, and that its log could not be read.
+type UnreadError struct {
+	ID    uint64
+	Cause error
+}
+
+func (e *UnreadError) Error() string { return e.Cause.Error() }
+
+func (e *UnreadError) Unwrap() error { return e.Cause }
 
 // ReadRemains reads a writer's directory. No writer can start on that until the lock is closed.
 func ReadRemains(files disk.FS, path string) (_ *Remains, lock io.Closer, _ error) {
@@ -45,12 +56,12 @@ func ReadRemains(files disk.FS, path string) (_ *Remains, lock io.Closer, _ erro
 	}
 	lock, err = files.Lock(dir.join(lockFile))
 	if err != nil {
-		return nil, nil, fmt.Errorf("%s may be in use: %w", path, err)
+		return nil, nil, &UnreadError{id.ID, fmt.Errorf("%s may be in use: %w", path, err)}
 	}
 	remains := &Remains{ID: id.ID, Name: id.Name, Cluster: id.Cluster, Kept: dir.has(keepFile), dir: dir}
 	remains.Log, remains.Spoiled, err = dir.readLog()
 	if err != nil {
-		return nil, nil, errors.Join(fmt.Errorf("the log in %s cannot be read: %w", path, err), lock.Close())
+		return nil, nil, errors.Join(&UnreadError{id.ID, fmt.Errorf("the log in %s cannot be read: %w", path, err)}, lock.Close())
 	}
 	return remains, lock, nil
 }
@@ -58,7 +69,7 @@ func ReadRemains(files disk.FS, path string) (_ *Remains, lock io.Closer, _ erro
 // Snapshot loads the newest state in the directory, which Log reaches.
 func (r *Remains) Snapshot() (*state.State, error) { return r.dir.snapshots().Load() }
 
-// readLog returns the log as the writer would find it at its next start.
+// readLog returns the log as the writer would find it at its next start, or as far as it is undamaged.
 func (d directory) readLog() (_ archive.Tail, spoiled bool, _ error) {
 	manifest, err := d.snapshots().Manifest()
 	if errors.Is(err, snapshot.ErrNone) {
@@ -68,6 +79,9 @@ func (d directory) readLog() (_ archive.Tail, spoiled bool, _ error) {
 		return archive.Tail{}, false, err
 	}
 	contents, spoiled, err := log.Dir{FS: d.files, Path: d.join(logDir)}.Read()
+	if errors.Is(err, record.ErrDamaged) && len(contents.Entries) > 0 {
+		spoiled, err = true, nil
+	}
 	if err != nil {
 		return archive.Tail{}, false, err
 	}

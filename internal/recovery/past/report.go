@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/level"
@@ -89,6 +90,8 @@ type Report struct {
 	// No rollup is called whole there, nor between the source and Start.
 	Doubted   []Range `json:"doubtedRanges,omitempty"`
 	DoubtsAll bool    `json:"doubted,omitempty"`
+	// DoubtsNew is set if the lost history may have had tables of which nothing is known, so that no later one is whole before Start.
+	DoubtsNew bool `json:"doubtsNewTables,omitempty"`
 	// Unsynced is the part of Doubted in which writes may be lost that did not wait for the archive.
 	Unsynced []Range `json:"unsynced,omitempty"`
 	// Lapsed says where raw rows return that had expired, perhaps without later points. Only a new rollup is not whole there.
@@ -279,6 +282,18 @@ func Untaken(ctx context.Context, store bucket.Store, view *state.View) (uint64,
 	}
 	report, err := readReport(ctx, store, view.Roster().Epoch)
 	return report.UntakenIn(view), err
+}
+
+// HasLost reports whether the restore has kept all of some files without their objects. The report may be nil.
+func (r *Report) HasLost(files []model.File) bool {
+	if r == nil {
+		return false
+	}
+	lost := map[string]bool{}
+	for _, file := range r.Lost {
+		lost[file.Key] = true
+	}
+	return !slices.ContainsFunc(files, func(file model.File) bool { return !lost[file.Key] })
 }
 
 // UntakenIn is Untaken for a state of the report's epoch. The report may be nil.

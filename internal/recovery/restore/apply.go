@@ -66,6 +66,7 @@ func (r *Restore) Apply(ctx context.Context, options Options) error {
 	}
 	r.inheritHolds()
 	r.source.InheritStandbys(r.standbys)
+	r.forgetOldBucket()
 	first := r.source.View()
 	r.Seed, r.SeedIndex, r.RetentionTime = checkpoint.SeedKey(r.newID()), first.Position().Index, past.Instant(first.Clock().Now)
 	r.Start.Orders = past.PointOf(first).Orders

@@ -52,6 +52,9 @@ func markDoubts(r *past.Report, s *state.State) {
 	if r.DoubtsAll {
 		s.DoubtAll()
 	}
+	if r.DoubtsNew {
+		s.DoubtNew()
+	}
 	for _, rows := range r.Doubted {
 		s.Doubt(rows.Table, past.SpanOf(rows.From, rows.To))
 	}
@@ -84,6 +87,13 @@ func missingIn(r *past.Report, view *state.View) (files []model.File) {
 		}
 	}
 	return files
+}
+
+// forgetOldBucket is for a source that has lived in another bucket. What it has learned of that one says nothing of this one.
+func (r *Restore) forgetOldBucket() {
+	if r.Copy || slices.ContainsFunc(r.past.reports, func(report *past.Report) bool { return report.Copy }) {
+		r.source.ForgetPasses()
+	}
 }
 
 // inheritHolds keeps every backup as good as it was in the old cluster.

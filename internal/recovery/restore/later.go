@@ -32,6 +32,8 @@ type aftermath struct {
 	// undone holds the indexes of the commands that the undos among them have left out, and stillUndone those whose
 	// undo no restore has given up.
 	undone, stillUndone []uint64
+	// takenBack are the later changes of a retention that have been undone. What they kept for a while still counts.
+	takenBack []*logpb.Order
 	// reports are those of the restores since the source, newest first.
 	reports []*past.Report
 	// firstIndexes leads from each index at which any restore has repeated a delete to that at which it was first saved.
@@ -157,6 +159,7 @@ func (r *Restore) findDoubts(ctx context.Context) {
 		r.Doubted = slices.Concat(r.addedAfter(r.now().UnixNano()), r.missedBySlowClock())
 		return
 	}
+	r.DoubtsNew = r.Copy || slices.ContainsFunc(r.past.reports, func(report *past.Report) bool { return report.DoubtsNew || report.DoubtsAll })
 	// Each table gets up to two ranges, since new files and expired rows lie at opposite ends of it.
 	added, gone, expired := hulls{}, hulls{}, hulls{}
 	for table := range latest.Tables() {
@@ -183,8 +186,24 @@ func (r *Restore) findDoubts(ctx context.Context) {
 			gone.add(source.Jobs().Root(d.Table), d.Span())
 		}
 	}
-	r.Doubted, r.Lapsed = slices.Concat(gone.within(known), added.within(known), r.addedAfter(known.Max), r.missedBySlowClock()), expired.within(known)
+	r.Doubted, r.Lapsed = slices.Concat(gone.within(known), added.within(known), r.addedAfter(known.Max), r.missedBySlowClock(), r.openToOriginal(known.Max)), expired.within(known)
 	slices.SortStableFunc(r.Doubted, func(a, b past.Range) int { return cmp.Compare(a.Table, b.Table) })
+}
+
+// openToOriginal returns, for each raw table of a copy, the times up to the present for which the original may have taken points.
+// It may have gone on after the copy's end, and a late point leaves no trace here.
+func (r *Restore) openToOriginal(present int64) (ranges []past.Range) {
+	if !r.Copy {
+		return nil
+	}
+	source := r.past.source
+	for _, table := range source.Jobs().SortedTables() {
+		if table.Rollup == nil {
+			cutoff := source.Jobs().Policy(table.Name, source, jobs.Clock(source.Clock())).Cutoff
+			ranges = append(ranges, past.RangeOf(table.Name, model.Span{Min: min(cutoff, present), Max: present}))
+		}
+	}
+	return ranges
 }
 
 // missedBySlowClock returns, for each raw table, the time between the restore's and the bucket's. The epoch doubts only

@@ -61,7 +61,7 @@ func (r *Restore) checkObjects(ctx context.Context, request Request) error {
 	r.EveryPoint = r.Lossless && len(lacking)+len(r.Unaccounted) == 0
 	switch {
 	case len(lacking) == 0:
-	case r.Lossless && r.watcher.usedThisPlace(): // The old cluster lacked them too, so the restore makes nothing worse.
+	case r.Lossless && (r.watcher.usedThisPlace() || began.HasLost(lacking)): // The old cluster lacked them too, so the restore makes nothing worse.
 		r.Lost = past.MissingFiles(lacking)
 	case (r.Lossless || r.Copy && r.watcher.traces.End.Number > 0) && !r.ofBackup && !r.asksForEnd(request):
 		return r.refuseAbsent(ctx, source, r.past.latest, lacking)

@@ -292,20 +292,22 @@ func TestABucketWithAnArchiveAndNoWitnessCountsAsACopy(t *testing.T) {
 	}
 }
 
-// The original may have confirmed points that were never copied.
-func TestARestoredCopyIsNotWholeBeyondItsArchive(t *testing.T) {
+// The original may have confirmed points that were never copied, for any time that its retention took.
+func TestARestoredCopyIsNotWholeWhereTheOriginalTookWrites(t *testing.T) {
 	for _, watch := range []restore.Watch{
 		{Place: bucket.Place{Location: bucket.Location{Bucket: "standby"}}, Ask: nothingListens},
 		{Place: bucket.Place{Location: bucket.Location{Bucket: "prod"}, Endpoint: "http://mirror"}},
 	} {
 		r := newRuin(t)
 		r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Rollup, Into: "seconds", Window: int64(time.Second)}}})
+		r.retain(t, "wind", hour)
 		r.checkpoint(t)
+		closed := at(r.Now.Add(-2 * time.Hour).UnixNano())
 		witness := discovery.Witness{Cluster: discovery.Cluster{ID: "test", Epoch: 1}, Writer: 1, Bucket: "s3://prod/"}
 		check(t, discovery.NewKeeper(r.store, witness).Raise(t.Context(), discovery.Progress{}))
 		before, after := at(r.Now.Add(-10*time.Second).UnixNano()), at(r.Now.Add(10*time.Second).UnixNano())
 		r = r.apply(t, must(restore.Plan(t.Context(), watching(r.store, watch), toTheEnd)), restore.Options{})
-		if !r.report.Copy || !r.isWhole("seconds", before) || r.isWhole("seconds", after) {
+		if !r.report.Copy || !r.isWhole("seconds", closed) || r.isWhole("seconds", before) || r.isWhole("seconds", after) {
 			t.Errorf("the report is %+v", r.report)
 		}
 	}

@@ -5,10 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidewell-grid/keelson/internal/recovery/past"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // A restored retention runs as soon as a writer leads, before anybody can repeat the lost changes of policy. So
@@ -18,7 +21,7 @@ import (
 // easedRetentions returns the source's retentions that would take rows which the old cluster kept.
 func (p *aftermath) easedRetentions() (all []past.Eased) {
 	later := map[string][]*logpb.Order{}
-	for _, order := range p.orders {
+	for _, order := range slices.Concat(p.orders, p.takenBack, p.retentionsPutBack()) {
 		for _, edit := range tables.EditsOf(order) {
 			later[edit.Table] = append(later[edit.Table], edit)
 		}
@@ -42,6 +45,21 @@ func (p *aftermath) easedRetentions() (all []past.Eased) {
 		}
 	}
 	return all
+}
+
+// retentionsPutBack returns, as orders, what the later undos have made of the source's changes of a retention.
+func (p *aftermath) retentionsPutBack() (orders []*logpb.Order) {
+	for _, change := range p.source.Jobs().Revocables() {
+		if change.Kind != logpb.Revocable_KIND_RETENTION || !slices.Contains(p.undone, change.Index) {
+			continue
+		}
+		order := &logpb.Order{Table: change.Table, Action: &logpb.Order_Set{Set: change.Policy}}
+		if change.Policy == nil {
+			order.Action = &logpb.Order_Clear{Clear: jobs.Retention}
+		}
+		orders = append(orders, order)
+	}
+	return orders
 }
 
 // mostKept returns the longest that a table's retention was in the old cluster since the source, and whether it was ever paused, given the
@@ -69,15 +87,16 @@ func (p *aftermath) mostKept(table string, orders []*logpb.Order) (keep int64, p
 	return keep, paused
 }
 
-// laterHolders names the rollups of a table that the source lacks, or that it runs and the old cluster has paused.
+// laterHolders names the rollups of a table that have kept more of its rows in the old cluster than they would in the restored one.
 func (p *aftermath) laterHolders(table string, orders []*logpb.Order) (names []string) {
 	note := func(later *logpb.Policy) {
-		if restored := p.source.Jobs().Standing(table, later); restored == nil || later.Paused && !restored.Paused {
+		if restored := p.source.Jobs().Standing(table, later); restored == nil || p.dropsLater(later.Into) || mayKeepMore(later, restored) {
 			names = append(names, later.Into)
 		}
 	}
 	for rollup := range p.latest.Jobs().RollupsOf(table) {
-		if !rollup.Cleared {
+		isNew := p.source.Jobs().Table(rollup.Into).Rollup == nil || p.dropsLater(rollup.Into)
+		if !rollup.Cleared || isNew && p.latest.Jobs().ShowsAny(p.latest, []string{rollup.Into}, model.AllTime()) {
 			note(rollup.Policy)
 		}
 	}
@@ -96,6 +115,17 @@ func (p *aftermath) laterHolders(table string, orders []*logpb.Order) (names []s
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
+}
+
+// dropsLater reports whether an order after the source has dropped a table.
+func (p *aftermath) dropsLater(table string) bool {
+	return slices.ContainsFunc(p.orders, func(order *logpb.Order) bool { return order.GetDrop() != nil && order.Table == table })
+}
+
+// mayKeepMore compares two settings of a rollup.
+func mayKeepMore(later, restored *logpb.Policy) bool {
+	hasOtherDetails := later.Details != nil && !proto.Equal(later.Details, restored.Details)
+	return later.Paused && !restored.Paused || later.Window != restored.Window || hasOtherDetails
 }
 
 // ease changes the retentions by orders, so that the next restore knows of them too.

@@ -75,3 +75,52 @@ func TestAnUndoneDropHasItsRetention(t *testing.T) {
 		t.Errorf("the retention is %v", got)
 	}
 }
+
+func TestARetentionWaitsForARollupThatLaterKeptMore(t *testing.T) {
+	for name, later := range map[string]func(ruin){
+		"it was dropped, and set again": func(r ruin) {
+			r.drop(t, "hours")
+			r.setRollup(t, "hours")
+		},
+		"it was given a detail": func(r ruin) {
+			policy := &logpb.Policy{Kind: jobs.Rollup, Into: "hours", Window: hour, Details: &logpb.Details{Percentiles: []string{"kw"}}}
+			r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Set{Set: policy}})
+		},
+		"another was made, and then cleared": func(r ruin) {
+			r.rollUp(t, "other", firstHour)
+			r.order(t, &logpb.Order{Table: "wind", Into: "other", Action: &logpb.Order_Clear{Clear: jobs.Rollup}})
+		},
+	} {
+		r, _ := withAnHour(t)
+		r.retain(t, "wind", 2*hour)
+		backup := r.backUp(t)
+		later(r)
+		if got := r.restore(t, from(backup)).State.View().Jobs().Table("wind").Retention; !got.GetPaused() {
+			t.Errorf("if %s, the retention is %v", name, got)
+		}
+	}
+}
+
+func TestARetentionStaysAsLongAsItWasAroundAnUndo(t *testing.T) {
+	for name, history := range map[string]func(ruin) *state.State{
+		"a longer one is undone": func(r ruin) *state.State {
+			r.retain(t, "wind", hour)
+			backup := r.backUp(t)
+			r.undo(t, r.byMistake().retain(t, "wind", 3*hour))
+			return backup
+		},
+		"a shorter one is undone, and then set again": func(r ruin) *state.State {
+			r.retain(t, "wind", 3*hour)
+			mistake := r.byMistake().retain(t, "wind", hour)
+			backup := r.backUp(t)
+			r.undo(t, mistake).retain(t, "wind", hour)
+			return backup
+		},
+	} {
+		r := newRuin(t)
+		r.checkpoint(t)
+		if got := r.restore(t, from(history(r))).State.View().Jobs().Table("wind").Retention; got.GetKeep() != 3*hour {
+			t.Errorf("if %s, the retention is %v", name, got)
+		}
+	}
+}

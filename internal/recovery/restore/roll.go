@@ -27,6 +27,10 @@ type veteran struct {
 	// sawOriginal is set if the writer's own directory was read. A copy does not show when it was made, and the
 	// witness cannot tell that of one from the last second, or from an outage of the bucket.
 	sawOriginal bool
+	// hasUnreadLog is set if its directory is on this machine, and could not be read.
+	hasUnreadLog bool
+	// outOfReach is set if the log that it has left begins beyond the archive, so that only its directory can be used.
+	outOfReach bool
 }
 
 // vouches reports whether the writer has given all that it ever acknowledged, as far as its witness can tell.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
@@ -73,11 +74,17 @@ func (r *Restore) readDirectories(given []string) (err error) {
 		}
 		remains, lock, err := r.cfg.ReadDirectory(v.witness.Path)
 		if err != nil { // It was given, or the writer runs, or has lost it, or was on another machine.
+			unread, isThere := errors.AsType[*node.UnreadError](err)
+			v.hasUnreadLog = isThere && unread.ID == v.ID || errors.Is(err, fs.ErrPermission)
 			continue
 		}
 		locks = append(locks, lock)
-		if remains.ID == v.ID && !v.hasOutrun(remains) {
+		switch {
+		case remains.ID != v.ID:
+		case !v.hasOutrun(remains):
 			v.takeDirectory(remains, true)
+		case v.wouldGain(remains.Log.Last()):
+			r.takeOutrun(v.witness.Path, remains, v)
 		}
 	}
 	return nil
@@ -85,7 +92,13 @@ func (r *Restore) readDirectories(given []string) (err error) {
 
 // usedThisBucket keeps the restore of a copy from taking what the original's writers have saved since.
 func (r *Restore) usedThisBucket(v *veteran) bool {
-	return v.witness.Bucket == r.cfg.Watch.Place.String()
+	return r.cfg.Watch.Place.IsNamedBy(v.witness.Bucket) && !r.watcher.countsAsCopy()
+}
+
+// takeOutrun takes the log of a directory that does not account for its writer.
+func (r *Restore) takeOutrun(path string, remains *node.Remains, v *veteran) {
+	r.AddCaveat("%s is an older or incomplete copy of the directory of %s, which has saved more than it holds.", path, v.Name)
+	v.remains, v.log = remains, &remains.Log
 }
 
 func (r *Restore) acceptGiven(path string, remains *node.Remains) error {
@@ -103,8 +116,7 @@ func (r *Restore) acceptGiven(path string, remains *node.Remains) error {
 		r.AddCaveat("%s adds no commit, since an earlier restore has ended its epoch. A writer that starts on it lists any that were lost, in set-aside/.", path)
 		v.takeDirectory(remains, false)
 	case v.hasOutrun(remains):
-		r.AddCaveat("%s is an older or incomplete copy of the directory of %s, which has saved more than it holds.", path, v.Name)
-		v.remains, v.log = remains, &remains.Log
+		r.takeOutrun(path, remains, v)
 	default:
 		v.takeDirectory(remains, r.isOriginal(path, v))
 	}
@@ -158,7 +170,7 @@ func (r *Restore) takeSurvivors(last tip) (tip, error) {
 		if !errors.Is(err, errLacksChanges) && !errors.Is(err, ErrHaltedSnapshot) {
 			return last, fmt.Errorf("the log of %s cannot be applied: %w", v.Name, err)
 		}
-		r.passedOverLog = true
+		r.passedOverLog, v.outOfReach = true, v.account != past.Lost && v.remains == nil && v.log.Start.Index > from.Index
 		r.AddCaveat("The log of %s is not used, since %v.", v.Name, err)
 	}
 	return last, nil

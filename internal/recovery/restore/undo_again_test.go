@@ -192,7 +192,9 @@ func TestARestoreNamesTheHiddenOrdersThatItsSourceMakesFinal(t *testing.T) {
 }
 
 // promote takes the bucket for a standby that has everything.
-func (r ruin) promote(t *testing.T) ruin {
+func (r ruin) promote(t *testing.T) ruin { return r.promoteAs(t, true) }
+
+func (r ruin) promoteAs(t *testing.T, lossless bool) ruin {
 	r.archive(t)
 	end := must(r.chain().End(t.Context())).Cursor
 	must(r.chain().FenceFrom(t.Context(), end, 0, ""))
@@ -200,7 +202,7 @@ func (r ruin) promote(t *testing.T) ruin {
 	check(t, err)
 	claim.Standby.Promoting = true
 	check(t, discovery.Replace(t.Context(), r.store, claim, etag))
-	plan := must(restore.PlanPromotion(t.Context(), on(r.store), restore.Promotion{State: r.backUp(t), End: end, Lossless: true}))
+	plan := must(restore.PlanPromotion(t.Context(), on(r.store), restore.Promotion{State: r.backUp(t), End: end, Lossless: lossless}))
 	return r.apply(t, plan, restore.Options{})
 }
 

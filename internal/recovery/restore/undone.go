@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/recovery/past"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
 )
@@ -65,6 +66,9 @@ func (p *aftermath) dropUndone() {
 	p.orders = slices.DeleteFunc(p.orders, func(order *logpb.Order) bool {
 		if !slices.Contains(p.undone, order.Index) {
 			return false
+		}
+		if cmp.Or(order.GetSet().GetKind(), order.GetClear(), order.GetPause()) == jobs.Retention {
+			p.takenBack = append(p.takenBack, order)
 		}
 		_, deletes := past.DeleteIn(order)
 		return !deletes || slices.Contains(p.stillUndone, order.Index) || !mayHaveObeyed(p.latest, order.Index)

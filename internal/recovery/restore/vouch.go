@@ -13,7 +13,7 @@ import (
 func (r *Restore) InDoubt() []past.Range {
 	ranges := r.givenUp()
 	for i, rows := range ranges {
-		span := r.past.source.Jobs().ToVouchFor(rows.Table, past.SpanOf(rows.From, rows.To), r.Start.Time.UnixNano())
+		span := r.past.source.Jobs().ToVouchFor(rows.Table, past.SpanOf(rows.From, rows.To))
 		ranges[i] = past.RangeOf(rows.Table, span)
 	}
 	return slices.Compact(ranges)
@@ -23,6 +23,10 @@ func (r *Restore) givenUp() (ranges []past.Range) {
 	work, clock := r.past.source.Jobs(), r.past.source.Clock()
 	if r.Lossless {
 		return slices.DeleteFunc(slices.Clone(r.Doubted), func(rows past.Range) bool { return len(work.Table(rows.Table).Targets) == 0 })
+	}
+	byTable := map[string][]past.Range{}
+	for _, rows := range r.Doubted {
+		byTable[rows.Table] = append(byTable[rows.Table], rows)
 	}
 	for _, t := range work.SortedTables() {
 		if t.Rollup != nil || len(t.Targets) == 0 {
@@ -36,12 +40,13 @@ func (r *Restore) givenUp() (ranges []past.Range) {
 		if r.DoubtsAll {
 			skipped.Min = model.AllTime().Min
 		}
-		for _, rows := range r.Doubted {
-			if rows.Table == t.Name && !skipped.Covers(past.SpanOf(rows.From, rows.To)) {
-				ranges = append(ranges, rows)
-			}
+		doubted := spans.TimelineOf(slices.Values([]model.Span{skipped}))
+		for _, rows := range byTable[t.Name] {
+			doubted.Add(past.SpanOf(rows.From, rows.To))
 		}
-		ranges = append(ranges, past.RangeOf(t.Name, skipped))
+		for span := range doubted.Spans(model.AllTime()) {
+			ranges = append(ranges, past.RangeOf(t.Name, span))
+		}
 	}
 	return ranges
 }

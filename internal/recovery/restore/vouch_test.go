@@ -3,7 +3,6 @@ package restore_test
 import (
 	"testing"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/recovery/restore"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -71,5 +70,7 @@ func TestTheAdvisedVouchTakesInAWindowThatARollupsRetentionFreezes(t *testing.T)
 func TestTheAdvisedVouchEndsTheDoubtOfAWindowThatFreezesAfterTheRestore(t *testing.T) {
 	r, raw := withAnHour(t)
 	r = r.loseUnsynced(t, hour/2, func(r ruin) { r.expire(t, raw) })
-	known.Bug(t, errorIf(!r.isWhole("hours", firstHour), "the hour is not whole"))
+	if !r.isWhole("hours", firstHour) {
+		t.Error("the hour is not whole")
+	}
 }

@@ -39,6 +39,12 @@ func (s *State) restartSweep(held, spares bool, prefixes []string) {
 	}
 }
 
+// ForgetPasses is for a state that goes on in another bucket, in which none of them has looked.
+func (s *State) ForgetPasses() {
+	s.sweep = proto.CloneOf(s.sweep)
+	s.sweep.Passes = nil
+}
+
 // NoteFounded remembers when the first leader began its work.
 func (s *State) NoteFounded(clock jobs.Clock) {
 	if s.sweep.Founded == 0 {

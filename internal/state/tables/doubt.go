@@ -108,33 +108,23 @@ func (s *State) vouch(r *Tier, span model.Span, env jobs.Env) {
 }
 
 // ToVouchFor returns the span whose vouch ends a doubt that is about to be put on a raw table. A vouch passes over a frozen window
-// that it cuts, so each end takes in those that are frozen or past the retention. It does not if that would end another doubt too.
-func (v *View) ToVouchFor(table string, doubted model.Span, now int64) model.Span {
+// that it cuts, and any may have frozen by then. So each end takes in its windows, but for those in which that would end another doubt.
+func (v *View) ToVouchFor(table string, doubted model.Span) model.Span {
 	span := doubted
-	for _, end := range []int64{doubted.Min, doubted.Max} {
-		if around := v.frozenAround(table, end, now); !v.isDoubted(table, around) {
-			span = spans.Hull(span, around)
+	for r := range v.above(table) {
+		for _, end := range []int64{doubted.Min, doubted.Max} {
+			if window := spans.Window(end, r.Window); !v.isDoubted(table, window, r.Window) {
+				span = spans.Hull(span, window)
+			}
 		}
 	}
 	return span
 }
 
-// frozenAround returns an instant, with the windows there that are frozen or may be as soon as retention has caught up.
-func (v *View) frozenAround(table string, instant, now int64) model.Span {
-	around := model.Span{Min: instant, Max: instant}
+// isDoubted reports whether a rollup above a table, whose windows are no longer than some size, may lack points in a span or count deleted ones.
+func (v *View) isDoubted(table string, span model.Span, size int64) bool {
 	for r := range v.above(table) {
-		window := spans.Window(instant, r.Window)
-		if r.windows.Frozen().Overlaps(window) || window.Max < cutoffAt(keepOf(v.Table(r.Source).Retention), now) {
-			around = spans.Hull(around, window)
-		}
-	}
-	return around
-}
-
-// isDoubted reports whether a rollup above a table may lack points in a span, or count deleted ones.
-func (v *View) isDoubted(table string, span model.Span) bool {
-	for r := range v.above(table) {
-		if len(slices.Collect(v.shortWithin(r, span))) > 0 || r.windows.Surplus().Overlaps(span) {
+		if r.Window <= size && (len(slices.Collect(v.shortWithin(r, span))) > 0 || r.windows.Surplus().Overlaps(span)) {
 			return true
 		}
 	}
@@ -176,9 +166,12 @@ func (s *State) amendBefore(table string, change func(*Table)) {
 	}
 }
 
+// DoubtNew keeps the first rollup of any table from being called whole before the present.
+func (s *State) DoubtNew(env jobs.Env) { s.untracedUntil = max(s.untracedUntil, env.Clock.Latest()) }
+
 // DoubtAll is Doubt for the whole past of every table, those that the state does not know included.
 func (s *State) DoubtAll(env jobs.Env) {
-	s.untracedUntil = max(s.untracedUntil, env.Clock.Latest())
+	s.DoubtNew(env)
 	for _, t := range s.SortedTables() {
 		if t.Rollup == nil {
 			s.doubtForGood(t.Name, spans.Through(s.untracedUntil))

@@ -1,0 +1,72 @@
+package restore_test
+
+import (
+	"testing"
+
+	"github.com/tidewell-grid/keelson/internal/recovery/restore"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func TestAPromotionThatLosesTheRestDoubtsEveryWindowThatTookWrites(t *testing.T) {
+	for _, lossless := range []bool{true, false} {
+		r, _ := withAnHour(t)
+		if r = r.promoteAs(t, lossless); r.isWhole("hours", firstHour) != lossless {
+			t.Errorf("the report is %+v", r.report)
+		}
+	}
+}
+
+func TestATableThatMayHaveBegunInTheLostTimeIsNotWholeUntilAVouch(t *testing.T) {
+	for _, thenBack := range []bool{false, true} {
+		r := newRuin(t)
+		r.checkpoint(t)
+		backup := r.backUp(t)
+		if r = r.promoteAs(t, false); thenBack {
+			r = r.restore(t, from(backup))
+		}
+		r.save(t, at(1))
+		if r.rollUp(t, "hours", firstHour); r.isWhole("hours", firstHour) {
+			t.Errorf("the hour is whole after %+v", r.report)
+		}
+		r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Vouch{Vouch: &logpb.Span{MaxTime: firstHour.Max}}})
+		if !r.isWhole("hours", firstHour) {
+			t.Error("the vouch ends no doubt")
+		}
+	}
+}
+
+func TestNoPassOverTheOldBucketCountsInTheNew(t *testing.T) {
+	r := newRuin(t)
+	r.run(t, &logpb.Job{Kind: jobs.Sweep}, &logpb.JobResult{Horizon: r.Now.UnixNano()})
+	r.checkpoint(t)
+	backup := r.backUp(t)
+	isSwept := func() bool { return r.State.View().Jobs().SweptBefore(0) != 0 }
+	if r = r.restore(t, toTheEnd); !isSwept() {
+		t.Error("a restore in the same bucket forgets the pass")
+	}
+	r.checkpoint(t)
+	if r = r.promote(t); isSwept() {
+		t.Error("it counts after a promotion")
+	}
+	if r = r.restore(t, from(backup)); isSwept() {
+		t.Error("it counts after going back to before the promotion")
+	}
+}
+
+// The first restore has deleted the witnesses, which showed that the bucket is no copy.
+func TestASecondRestoreAcceptsTheLostObjectsThatTheFirstDid(t *testing.T) {
+	r := newRuin(t)
+	lost := r.save(t, model.Span{Min: 1, Max: 2})
+	r.checkpoint(t)
+	r.lose(t, lost.Key)
+	r.leaveWitness(t)
+	for range 3 {
+		plan, err := r.planAt(t, "prod", toTheEnd)
+		check(t, err)
+		if check(t, plan.Apply(t.Context(), restore.Options{})); len(plan.Lost) != 1 {
+			t.Fatalf("the report is %+v", plan.Report)
+		}
+	}
+}
