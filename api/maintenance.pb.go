@@ -1251,7 +1251,9 @@ type Deletion struct {
 	// Only for an administrator, once it is erased: the key under which `selects` has the HMAC-SHA256 of each tag's value.
 	TagKey string `protobuf:"bytes,24,opt,name=tag_key,json=tagKey,proto3" json:"tag_key,omitempty"`
 	// As in Order, but beside undo_until.
-	BlockedBy     string `protobuf:"bytes,25,opt,name=blocked_by,json=blockedBy,proto3" json:"blocked_by,omitempty"`
+	BlockedBy string `protobuf:"bytes,25,opt,name=blocked_by,json=blockedBy,proto3" json:"blocked_by,omitempty"`
+	// The tables that were copied from a backup of its own, and may have its rows. No delete reaches them unless it names them.
+	Copies        []string `protobuf:"bytes,26,rep,name=copies,proto3" json:"copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1382,6 +1384,13 @@ func (x *Deletion) GetBlockedBy() string {
 		return x.BlockedBy
 	}
 	return ""
+}
+
+func (x *Deletion) GetCopies() []string {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
 }
 
 // Removal is what a delete has taken from one table.
@@ -3884,7 +3893,7 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read\x12\x18\n" +
 	"\acluster\x18\x03 \x01(\tR\acluster\x12.\n" +
 	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12*\n" +
-	"\x11next_before_index\x18\x05 \x01(\x04R\x0fnextBeforeIndex\"\xed\x03\n" +
+	"\x11next_before_index\x18\x05 \x01(\x04R\x0fnextBeforeIndex\"\x85\x04\n" +
 	"\bDeletion\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x18\n" +
@@ -3901,7 +3910,8 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x05final\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\x05final\x12\x17\n" +
 	"\atag_key\x18\x18 \x01(\tR\x06tagKey\x12\x1d\n" +
 	"\n" +
-	"blocked_by\x18\x19 \x01(\tR\tblockedBy\"s\n" +
+	"blocked_by\x18\x19 \x01(\tR\tblockedBy\x12\x16\n" +
+	"\x06copies\x18\x1a \x03(\tR\x06copies\"s\n" +
 	"\aRemoval\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12\x14\n" +

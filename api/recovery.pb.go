@@ -494,7 +494,12 @@ type CopyFilesRequest struct {
 	// Of a rollup's files: the length of their windows, so that no query of the copy takes a part of one.
 	Window *durationpb.Duration `protobuf:"bytes,230,opt,name=window,proto3" json:"window,omitempty"`
 	// If set, the rows of the deletes since the backup are left out.
-	Source        *CopySource `protobuf:"bytes,320,opt,name=source,proto3" json:"source,omitempty"`
+	Source *CopySource `protobuf:"bytes,320,opt,name=source,proto3" json:"source,omitempty"`
+	// The ids, in 16 bytes each, of deletes and drops that the backup could undo, and the backup's index.
+	HiddenDeletes [][]byte `protobuf:"bytes,321,rep,name=hidden_deletes,json=hiddenDeletes,proto3" json:"hidden_deletes,omitempty"`
+	BackupIndex   uint64   `protobuf:"varint,322,opt,name=backup_index,json=backupIndex,proto3" json:"backup_index,omitempty"`
+	// The caller has asked for the rows of a delete, such as one that the backup hid.
+	ShowsDeleted  bool `protobuf:"varint,323,opt,name=shows_deleted,json=showsDeleted,proto3" json:"shows_deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -585,6 +590,27 @@ func (x *CopyFilesRequest) GetSource() *CopySource {
 	return nil
 }
 
+func (x *CopyFilesRequest) GetHiddenDeletes() [][]byte {
+	if x != nil {
+		return x.HiddenDeletes
+	}
+	return nil
+}
+
+func (x *CopyFilesRequest) GetBackupIndex() uint64 {
+	if x != nil {
+		return x.BackupIndex
+	}
+	return 0
+}
+
+func (x *CopyFilesRequest) GetShowsDeleted() bool {
+	if x != nil {
+		return x.ShowsDeleted
+	}
+	return false
+}
+
 // CopySource says where the files of a copy come from.
 type CopySource struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -669,7 +695,9 @@ type CopyFilesResponse struct {
 	RepeatedDeletes []uint64 `protobuf:"varint,321,rep,packed,name=repeated_deletes,json=repeatedDeletes,proto3" json:"repeated_deletes,omitempty"`
 	// With a source and no files: all the deletes that a copy must repeat, without ids. Ask for them after the last files,
 	// since one may have been saved or undone meanwhile.
-	LaterDeletes  []*PendingDelete `protobuf:"bytes,322,rep,name=later_deletes,json=laterDeletes,proto3" json:"later_deletes,omitempty"`
+	LaterDeletes []*PendingDelete `protobuf:"bytes,322,rep,name=later_deletes,json=laterDeletes,proto3" json:"later_deletes,omitempty"`
+	// Those among hidden_deletes that have since been undone.
+	UndoneDeletes [][]byte `protobuf:"bytes,323,rep,name=undone_deletes,json=undoneDeletes,proto3" json:"undone_deletes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -735,6 +763,13 @@ func (x *CopyFilesResponse) GetRepeatedDeletes() []uint64 {
 func (x *CopyFilesResponse) GetLaterDeletes() []*PendingDelete {
 	if x != nil {
 		return x.LaterDeletes
+	}
+	return nil
+}
+
+func (x *CopyFilesResponse) GetUndoneDeletes() [][]byte {
+	if x != nil {
+		return x.UndoneDeletes
 	}
 	return nil
 }
@@ -1711,7 +1746,7 @@ const file_keelson_v1_recovery_proto_rawDesc = "" +
 	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read\">\n" +
 	"\x14ReleaseBackupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
-	"\x06backup\x18\x02 \x01(\tR\x06backup\"\xc7\x02\n" +
+	"\x06backup\x18\x02 \x01(\tR\x06backup\"\xb9\x03\n" +
 	"\x10CopyFilesRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04into\x18\x02 \x01(\tR\x04into\x12\x14\n" +
@@ -1720,19 +1755,23 @@ const file_keelson_v1_recovery_proto_rawDesc = "" +
 	"\bmin_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\aminTime\x125\n" +
 	"\bmax_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\amaxTime\x122\n" +
 	"\x06window\x18\xe6\x01 \x01(\v2\x19.google.protobuf.DurationR\x06window\x12/\n" +
-	"\x06source\x18\xc0\x02 \x01(\v2\x16.keelson.v1.CopySourceR\x06source\"w\n" +
+	"\x06source\x18\xc0\x02 \x01(\v2\x16.keelson.v1.CopySourceR\x06source\x12&\n" +
+	"\x0ehidden_deletes\x18\xc1\x02 \x03(\fR\rhiddenDeletes\x12\"\n" +
+	"\fbackup_index\x18\xc2\x02 \x01(\x04R\vbackupIndex\x12$\n" +
+	"\rshows_deleted\x18\xc3\x02 \x01(\bR\fshowsDeleted\"w\n" +
 	"\n" +
 	"CopySource\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06tables\x18\x02 \x03(\tR\x06tables\x12\x12\n" +
 	"\x04undo\x18\x03 \x03(\x04R\x04undo\x12'\n" +
-	"\x0fearlier_deletes\x18\x04 \x03(\fR\x0eearlierDeletes\"\xd4\x01\n" +
+	"\x0fearlier_deletes\x18\x04 \x03(\fR\x0eearlierDeletes\"\xfc\x01\n" +
 	"\x11CopyFilesResponse\x12\x14\n" +
 	"\x05files\x18\x01 \x01(\x04R\x05files\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12(\n" +
 	"\x0fdeletes_through\x18\xc0\x02 \x01(\x04R\x0edeletesThrough\x12*\n" +
 	"\x10repeated_deletes\x18\xc1\x02 \x03(\x04R\x0frepeatedDeletes\x12?\n" +
-	"\rlater_deletes\x18\xc2\x02 \x03(\v2\x19.keelson.v1.PendingDeleteR\flaterDeletes\"S\n" +
+	"\rlater_deletes\x18\xc2\x02 \x03(\v2\x19.keelson.v1.PendingDeleteR\flaterDeletes\x12&\n" +
+	"\x0eundone_deletes\x18\xc3\x02 \x03(\fR\rundoneDeletes\"S\n" +
 	"\x11AddStandbyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +

@@ -270,6 +270,17 @@ func TestAuditNamesWhatIsWrong(t *testing.T) {
 	}
 }
 
+func TestALostFileIsNotDroppedAtTheCostOfAnUndo(t *testing.T) {
+	t.Parallel()
+	c, hour := start(t, local.Config{Writers: 1}), hoursAgo(2)
+	c.write("wind", readings(hour, 5))
+	c.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m")
+	c.keelson("drop", "wind_1m", "--yes")
+	key := c.files("wind")[0].Key
+	c.check(c.objects().Delete(c.ctx(), []string{key}))
+	c.try("drop-file", "wind", key).expect(t, 1, "could then no longer be undone")
+}
+
 func TestRunbookDropAFileWhoseObjectIsLost(t *testing.T) {
 	t.Parallel()
 	c, hour := start(t, local.Config{Writers: 1}), hoursAgo(2)

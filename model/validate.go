@@ -27,6 +27,9 @@ const (
 // OwnPrefix starts the keys of Keelson's own objects.
 const OwnPrefix = "_keelson/"
 
+// CarriedPrefix holds the bytes of the adopted files that a mirror has carried into a bucket, each under its id.
+const CarriedPrefix = OwnPrefix + "originals/"
+
 // ErrOutcomeExpired answers a request whose id is older than the horizon. It is not a Refusal,
 // since an earlier attempt may have been applied, and no retry will tell.
 var ErrOutcomeExpired = errors.New("outcome no longer known: the id is older than the id horizon")

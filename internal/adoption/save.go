@@ -134,7 +134,7 @@ func policyOf(view *state.View, table string) model.Policy {
 func admit(view *state.View, policy model.Policy, c *candidate) verdict {
 	span := c.original.Span
 	if view.Jobs().Sweepable(c.Key) {
-		return refusal("its name starts with an id and it lies under a swept prefix, so the sweep may have condemned it")
+		return refusal("its name starts with an id and it lies under a swept prefix, or in a bucket that has yet to be swept after a move, so the sweep may have condemned it")
 	}
 	if span.Max < policy.Cutoff {
 		return refusal(fmt.Sprintf("it ends at %s, and the table's retention keeps nothing before %s", spans.FormatTime(span.Max), spans.FormatTime(policy.Cutoff)))

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/recovery/copies"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -48,7 +50,7 @@ func (c *backupsCopy) Run(ctx context.Context, s *session) error {
 	if err != nil {
 		return err
 	}
-	source, err := c.sourceIn(backup.State.View(), span)
+	source, err := c.sourceIn(ctx, s, backup.State, span)
 	if err != nil {
 		return unchanged(err)
 	}
@@ -57,7 +59,7 @@ func (c *backupsCopy) Run(ctx context.Context, s *session) error {
 	window := durationpb.New(backup.State.View().Lineage(c.Table).Grain)
 	for batch := range batchesOf(backup.State.View().Files(model.Selection{Table: c.Table, Span: span})) {
 		request := &api.CopyFilesRequest{Id: model.NewID().String(), Into: c.Into, First: total.Files == 0, Files: api.FilesOf(batch), MinTime: from, MaxTime: to, Source: source}
-		request.Window = window
+		request.Window, request.ShowsDeleted = window, len(c.Undo) > 0
 		copied, err := s.Recovery.CopyFiles(ctx, connect.NewRequest(request))
 		switch {
 		case err != nil && request.First && api.RefusalIn(err) != nil:
@@ -119,16 +121,36 @@ func (c *backupsCopy) checkDeletes(ctx context.Context, s *session, source *api.
 	return nil
 }
 
-func (c *backupsCopy) sourceIn(backup *state.View, span model.Span) (*api.CopySource, error) {
-	if c.UndoAll {
-		return nil, nil
+// sourceIn describes the table for the cluster, and first shows in the backup the hidden rows that are wanted.
+func (c *backupsCopy) sourceIn(ctx context.Context, s *session, backup *state.State, span model.Span) (*api.CopySource, error) {
+	stored := backup.View()
+	chain := copies.ChainOf(stored, c.Table)
+	undo, err := c.unhide(ctx, s, backup, copies.HiddenIn(stored, chain))
+	if err != nil || c.UndoAll {
+		return nil, err
 	}
-	undo, err := copies.CheckRemade(backup, c.Table, span, c.Undo)
+	undo, err = copies.CheckRemade(backup.View(), c.Table, span, undo)
 	if err != nil {
 		return nil, err
 	}
-	chain := copies.ChainOf(backup, c.Table)
-	return &api.CopySource{Index: backup.Position().Index, Tables: chain, Undo: undo, EarlierDeletes: copies.DeletesFrom(backup, chain)}, nil
+	chain = copies.ChainOf(backup.View(), c.Table) // The drop of a rollup may have been undone.
+	return &api.CopySource{Index: stored.Position().Index, Tables: chain, Undo: undo, EarlierDeletes: copies.DeletesFrom(stored, chain)}, nil
+}
+
+// unhide asks the cluster which of a backup's hidden deletes it has undone. It returns the part of --undo that names none of them.
+func (c *backupsCopy) unhide(ctx context.Context, s *session, backup *state.State, hidden []*logpb.RowDelete) ([]uint64, error) {
+	if len(hidden) == 0 {
+		return c.Undo, nil
+	}
+	request := &api.CopyFilesRequest{Id: model.NewID().String(), Into: c.Into, BackupIndex: backup.Position().Index}
+	for _, d := range hidden {
+		request.HiddenDeletes = append(request.HiddenDeletes, d.Id)
+	}
+	now, err := call(ctx, s, s.Recovery.CopyFiles, request)
+	if err != nil {
+		return nil, err
+	}
+	return copies.Unhide(backup, hidden, now.UndoneDeletes, c.Undo)
 }
 
 func (c *backupsCopy) report(s *session, total *api.CopyFilesResponse) error {
@@ -140,6 +162,8 @@ func (c *backupsCopy) report(s *session, total *api.CopyFilesResponse) error {
 		fmt.Fprintf(&flags, " --undo %d", index)
 	}
 	switch {
+	case flags.Len() == 0 && total.Rows == 0:
+		return errors.New("nothing was copied: the backup shows no row of that table in that time. If it hides them for an order that was not final, name that with --undo")
 	case flags.Len() == 0:
 		return s.showf(total, "%s", copied)
 	case total.Rows == 0:

@@ -106,11 +106,16 @@ func printDeletion(out io.Writer, d *api.Deletion) {
 	} else if d.UndoUntil != nil {
 		fmt.Fprintf(out, "It can be undone until %s.\n", formatCell(d.UndoUntil.AsTime().Truncate(time.Second)))
 	}
-	if d.WaitsFor == "" {
-		fmt.Fprintln(out, "No object in the bucket holds its rows.")
-		fmt.Fprintln(out, ownCopies)
-	} else {
+	switch {
+	case d.WaitsFor != "":
 		fmt.Fprintf(out, "Objects in the bucket may still hold its rows: it waits for %s.\n", printable(d.WaitsFor))
+	case len(d.Copies) > 0:
+		fmt.Fprintln(out, "No object of the tables that it has reached holds its rows.\n"+ownCopies)
+	default:
+		fmt.Fprintln(out, "No object in the bucket holds its rows.\n"+ownCopies)
+	}
+	for _, table := range d.Copies {
+		fmt.Fprintf(out, "It has not reached %s, which was copied from a backup and MAY HAVE ITS ROWS. Delete them there too, unless you have.\n", printable(table))
 	}
 	for _, key := range d.Originals {
 		fmt.Fprintf(out, "Kept original: %s\n", printable(key))

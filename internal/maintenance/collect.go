@@ -128,7 +128,7 @@ func doomed(view *state.View, batch *logpb.Collection) (keys []string) {
 		if tombstone.Number >= batch.Below {
 			break
 		}
-		spared := tombstone.Burial.GetOrphan() && (view.Jobs().Sweep().Held || !territory.holds(tombstone.Key))
+		spared := tombstone.Burial.GetOrphan() && (view.Jobs().Sweep().Held || !territory.holds(tombstone.Key) && !view.Jobs().CameWithMove(tombstone.Key))
 		if !held && !spared && !model.IsKept(tombstone.Key) {
 			keys = append(keys, tombstone.Key)
 		}

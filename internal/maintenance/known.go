@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -34,7 +35,7 @@ func newKnownFiles(view *state.View, seed uint64) *knownFiles {
 		k.hashes = append(k.hashes, k.hash(id[:]))
 	}
 	for key := range dead {
-		k.hashes = append(k.hashes, k.hash([]byte(key)))
+		k.hashes = append(k.hashes, k.hash([]byte(bucket.CarriedKey(key))))
 	}
 	for key := range originalsOf(view) {
 		k.hashes = append(k.hashes, k.hash([]byte(key)))

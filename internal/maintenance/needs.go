@@ -90,7 +90,7 @@ func (c *checker) needsOf(view *state.View, u undone) (n needs, _ error) {
 			break
 		}
 	case jobs.Sweep:
-		if rest := territoryOf(view).from(view.Jobs().Sweep().Cursor); len(rest) > 0 {
+		if rest := territoryOfPass(view).from(view.Jobs().Sweep().Cursor); len(rest) > 0 {
 			n.requests = append(n.requests, c.list(rest[0]))
 		}
 	case jobs.Checkpoint:

@@ -65,7 +65,7 @@ func firstKept(view *state.View, count int) (aliases []string) {
 func originalsOf(view *state.View) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		work := view.Jobs()
-		if work.LastAdoption() == 0 || len(work.Sweep().Prefixes) == 0 {
+		if work.LastAdoption() == 0 || len(work.Sweep().Prefixes) == 0 && !work.AwaitsFirstPass() {
 			return
 		}
 		offer := func(alias string) bool {

@@ -110,7 +110,7 @@ func (s *sweeper) prepare(ctx context.Context, view *state.View, job *logpb.Job)
 		result.Horizon = view.Clock().Horizon
 	}
 	store := watchedLister{s.worker, job}
-	claims, rest := NewClaims(view, store), territoryOf(view).from(result.Cursor)
+	claims, rest := NewClaims(view, store), territoryOfPass(view).from(result.Cursor)
 	for pages := 0; len(rest) > 0 && pages < sweepPages && len(result.Orphans)+bucket.MaxBatch <= jobs.MaxFiles; pages++ {
 		after := result.Cursor
 		if !strings.HasPrefix(after, rest[0]) {
@@ -171,7 +171,7 @@ func (s *sweeper) judge(ctx context.Context, view *state.View, claims *Claims, p
 	s.read += len(page)
 	for _, o := range page {
 		result.Cursor = o.Key
-		id, err := model.KeyID(o.Key)
+		id, err := model.KeyID(view.Jobs().NamedBy(o.Key))
 		if err != nil || isKeptSeal(o, id, view) || isForeign(o.Key, id, view) {
 			continue
 		}
@@ -182,7 +182,7 @@ func (s *sweeper) judge(ctx context.Context, view *state.View, claims *Claims, p
 		if s.known.has(o.Key, id) {
 			continue
 		}
-		ours, err := claims.Owns(ctx, o.Key)
+		ours, err := claims.ownsObject(ctx, o)
 		if err != nil {
 			return err
 		}
@@ -212,7 +212,7 @@ func judgeUpload(view *state.View, limit time.Time, o bucket.Object, id model.ID
 	// One from a fast clock would not pass the horizon for long. No commit can name it now, so its id is spent at no cost.
 	postdated := uploaded.After(limit) && (o.Modified.UnixNano() < clock.Horizon || o.Modified.After(limit))
 	switch {
-	case view.Jobs().Barred(o.Key, clockOf(view)), postdated && view.Spent(id):
+	case view.Jobs().Barred(view.Jobs().NamedBy(o.Key), clockOf(view)), postdated && view.Spent(id):
 		result.Orphans = append(result.Orphans, o.Key)
 		return
 	case postdated && len(result.Spent) < jobs.MaxFiles:

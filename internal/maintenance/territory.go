@@ -20,8 +20,21 @@ import (
 // Elsewhere nothing is swept, since neither a name's shape nor an object's age says who wrote it.
 type territory []string
 
-func territoryOf(view *state.View) (t territory) {
-	prefixes := append(slices.Clone(view.Jobs().Sweep().Prefixes), garbage.Folder(view.Roster().Cluster))
+func territoryOf(view *state.View) territory { return territoryWith(view) }
+
+// territoryOfPass also has, for the first pass after a move, wherever a mirror may have left an object.
+func territoryOfPass(view *state.View) territory {
+	switch {
+	case !view.Jobs().AwaitsFirstPass():
+		return territoryOf(view)
+	case view.Jobs().Move().MirroredUntil == 0:
+		return territoryWith(view, model.CarriedPrefix)
+	}
+	return territory{""}
+}
+
+func territoryWith(view *state.View, more ...string) (t territory) {
+	prefixes := slices.Concat(view.Jobs().Sweep().Prefixes, more, []string{garbage.Folder(view.Roster().Cluster)})
 	slices.Sort(prefixes)
 	for _, prefix := range prefixes {
 		if !t.holds(prefix) {
@@ -89,6 +102,23 @@ func (c *Claims) Owns(ctx context.Context, key string) (bool, error) {
 		return true, nil
 	}
 	guest, err := c.inOtherCluster(ctx, path.Dir(key))
+	return err == nil && !guest, err
+}
+
+// ownsObject is Owns for a pass of the sweep, which also takes what a mirror has put here before a move.
+func (c *Claims) ownsObject(ctx context.Context, o bucket.Object) (bool, error) {
+	work := c.view.Jobs()
+	switch {
+	case c.territory.holds(o.Key) && work.NamedBy(o.Key) == o.Key:
+		return c.Owns(ctx, o.Key)
+	case !work.CameWithMove(o.Key):
+		return false, nil
+	case work.NamedBy(o.Key) != o.Key:
+		return true, nil
+	case o.Modified.UnixNano() > work.Move().MirroredUntil:
+		return false, nil
+	}
+	guest, err := c.inOtherCluster(ctx, path.Dir(o.Key))
 	return err == nil && !guest, err
 }
 

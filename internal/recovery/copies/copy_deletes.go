@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/erasures"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -33,12 +34,16 @@ func ChainOf(view *state.View, table string) []string { return view.Jobs().Sourc
 // under new indexes.
 func DeletesFrom(view *state.View, chain []string) (ids [][]byte) {
 	for _, erasure := range view.Deletes() {
-		record := erasure.Record
-		if record.MaybeRollup || slices.Contains(chain, record.Raw) || slices.Contains(chain, record.Named) {
+		if mayConcern(erasure, chain) {
 			ids = append(ids, erasure.Delete.Id)
 		}
 	}
 	return ids
+}
+
+func mayConcern(erasure *logpb.Erasure, chain []string) bool {
+	record := erasure.Record
+	return record.MaybeRollup || slices.Contains(chain, record.Raw) || slices.Contains(chain, record.Named)
 }
 
 // CheckRemade refuses to copy a rollup's windows that a backup holds with erased rows, since nothing would ever make
@@ -64,7 +69,9 @@ func (s Source) LaterDeletes(now *state.View) (deletes []model.Delete, _ error) 
 	for _, id := range s.Earlier {
 		earlier[string(id)] = true
 	}
-	for _, erasure := range now.Deletes() {
+	all := now.Deletes()
+	ended := s.livesEnded(now, all, earlier)
+	for _, erasure := range all {
 		d := erasure.Delete
 		// A backup lacks an older delete that was undone in it, and that a restore has revived since.
 		if tables.FinalIndex(d) <= s.Index || earlier[string(d.Id)] {
@@ -75,7 +82,7 @@ func (s Source) LaterDeletes(now *state.View) (deletes []model.Delete, _ error) 
 		case finding == erasures.Untouched:
 		case slices.Contains(s.Undo, d.Index):
 			unfound = slices.DeleteFunc(unfound, func(index uint64) bool { return index == d.Index })
-		case erasure.Record.Drop, finding == erasures.Inexact && tookNoShard(erasure):
+		case erasure.Record.Drop, s.isOfNamesake(erasure, ended), finding == erasures.Inexact && tookNoShard(erasure):
 		case finding != erasures.Exact || erasure.Record.MaybeDrop:
 			return nil, s.refuse(erasure, finding)
 		default:
@@ -90,6 +97,36 @@ func (s Source) LaterDeletes(now *state.View) (deletes []model.Delete, _ error) 
 	}
 	slices.SortFunc(deletes, func(a, b model.Delete) int { return cmp.Compare(a.Index, b.Index) })
 	return deletes, nil
+}
+
+// livesEnded returns, by table, the index of its first drop since the backup, if no older row can have come back under its name.
+// Only a copy or an adoption does that, and a state knows of every copy only since it was last raised or restored.
+func (s Source) livesEnded(now *state.View, all []*logpb.Erasure, earlier map[string]bool) map[string]uint64 {
+	work, ended := now.Jobs(), map[string]uint64{}
+	if now.Level() < level.Eight {
+		return nil
+	}
+	since := max(s.Index, now.Roster().Raised, work.Forked(), work.LastAdoption())
+	if now.Roster().Epoch > 1 {
+		since = max(since, work.FirstIntent().GetIndex())
+	}
+	for _, erasure := range all {
+		if table, index := erasure.Record.Named, erasure.Delete.Index; erasure.Record.Drop && index > since && !earlier[string(erasure.Delete.Id)] {
+			ended[table] = min(index, cmp.Or(ended[table], index))
+		}
+	}
+	for _, copied := range work.TableCopies() {
+		if copied.Index > ended[copied.Into] {
+			delete(ended, copied.Into)
+		}
+	}
+	return ended
+}
+
+// isOfNamesake reports whether a delete has met only later tables with the names of the source's.
+func (s Source) isOfNamesake(erasure *logpb.Erasure, ended map[string]uint64) bool {
+	livedOn := func(table string) bool { return ended[table] == 0 || ended[table] > erasure.Delete.Index }
+	return !slices.ContainsFunc(s.Tables, livedOn) && !slices.ContainsFunc(erasure.Parts, func(part *logpb.Erasure_Part) bool { return livedOn(part.Table) })
 }
 
 // tookNoShard reports whether a delete named a shard, and has found no rows of it.

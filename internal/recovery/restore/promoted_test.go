@@ -1,6 +1,7 @@
 package restore_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/tidewell-grid/keelson/internal/recovery/restore"
@@ -67,6 +68,25 @@ func TestASecondRestoreAcceptsTheLostObjectsThatTheFirstDid(t *testing.T) {
 		check(t, err)
 		if check(t, plan.Apply(t.Context(), restore.Options{})); len(plan.Lost) != 1 {
 			t.Fatalf("the report is %+v", plan.Report)
+		}
+	}
+}
+
+// The sync job that fills the folder has yet to reach the new bucket.
+func TestAnOriginalThatAMoveHasLeftBehindIsRememberedForGood(t *testing.T) {
+	for _, moved := range []bool{false, true} {
+		r := newRuin(t)
+		original, _ := r.adopt(t, "first")
+		if r.checkpoint(t); moved {
+			r = r.promote(t)
+		}
+		r.expire(t, original)
+		r.collects(t, original)
+		gone := &logpb.OriginalsCheck{Checked: 1, Gone: [][]byte{original.ID[:]}}
+		r.command(t, &logpb.JobsCommand{Change: &logpb.JobsCommand_Note_{Note: &logpb.JobsCommand_Note{Originals: gone}}})
+		work := r.backUp(t).View().Jobs()
+		if known := slices.Collect(work.Released()); (len(known) == 1) != moved || len(slices.Collect(work.Kept())) > 0 {
+			t.Errorf("after a move (%v) it remembers %v", moved, known)
 		}
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
-	"github.com/tidewell-grid/keelson/model"
 )
 
 // repeater obeys the later deletes again, in the first state of an epoch.
@@ -84,16 +83,4 @@ func (s repeater) drop(d *past.Delete) error {
 	return s.obey(append(orders, &logpb.Order{By: d.By, Table: d.Table, Record: d.Recorded(), Revocable: d.Revocable, Action: &logpb.Order_Drop{Drop: d.ParsedID().Bytes()}})...)
 }
 
-func (s repeater) obey(orders ...*logpb.Order) error {
-	for _, order := range orders {
-		command, err := state.EncodeJobs(model.ID{}, &logpb.JobsCommand{Change: &logpb.JobsCommand_Order{Order: order}})
-		if err != nil {
-			return err
-		}
-		at := s.Position()
-		if err := s.Apply(state.Entry{Index: at.Index + 1, Term: at.Term, Data: command}).Err(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
+func (s repeater) obey(orders ...*logpb.Order) error { return past.Obey(s.State, orders...) }

@@ -215,22 +215,17 @@ func (w *wanderer) markEnd() {
 	w.marks = append(w.marks, mark{index: w.State.Position().Index, points: slices.Clone(w.points), ended: true})
 }
 
-// undoAMistake takes a backup between the two. No order of level 6 can be undone.
+// undoAMistake takes a backup between the two, whose restore must have the point too. No order of level 6 can be undone.
 func (w *wanderer) undoAMistake() {
 	if w.State.Level() < level.Seven {
 		return
 	}
 	w.checkpoint(w.t)
 	w.write()
-	i := w.random.IntN(len(w.points))
-	point := w.points[i]
-	mistake := w.byMistake().erase(w.t, "wind", at(point))
-	w.points = slices.Delete(w.points, i, i+1)
+	mistake := w.byMistake().erase(w.t, "wind", at(w.points[w.random.IntN(len(w.points))]))
 	w.takeBackup()
 	w.write()
 	w.ruin = w.restore(w.t, toTheEnd).undo(w.t, mistake)
-	w.points = append(w.points, point)
-	slices.Sort(w.points)
 }
 
 // loseTheLastWrite takes the index that the restore offers, and then puts the segment back.

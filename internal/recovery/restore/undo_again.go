@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tidewell-grid/keelson/internal/recovery/past"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
@@ -19,8 +20,8 @@ import (
 // A change of policy stays as it was unless it stands in their way, since it destroys nothing once the retentions are eased.
 func (r *Restore) undoAgain(undone map[uint64]bool) error {
 	p := &r.past
-	counts := func(order *logpb.Revocable) bool { return order != nil && p.undoCounts(order, undone) }
-	orders := slices.DeleteFunc(slices.Clone(p.source.Jobs().Revocables()), func(order *logpb.Revocable) bool { return isPolicy(order) || !counts(order) })
+	counts := func(order *logpb.Revocable) bool { return p.undoCounts(order, undone) }
+	orders := slices.DeleteFunc(slices.Clone(p.source.Jobs().Revocables()), func(order *logpb.Revocable) bool { return past.IsPolicy(order) || !counts(order) })
 	if len(orders) == 0 {
 		return nil
 	}
@@ -30,40 +31,16 @@ func (r *Restore) undoAgain(undone map[uint64]bool) error {
 	}
 	// The undos lie between the epochs, above every old index.
 	s.Apply(state.Entry{Index: r.Start.Index - indexLeap, Term: r.Source.Term})
-	s.Repeat(func() {
-		for _, order := range slices.Backward(orders) {
-			for _, indexes := range [][]uint64{{order.Index}, withObstacles(s.View(), order, counts)} {
-				if (repeater{s}).obey(ownOrder(&logpb.Order{Action: &logpb.Order_Revoke{Revoke: &logpb.Undone{Indexes: indexes}}})) == nil {
-					r.UndoneAgain = append(r.UndoneAgain, indexes...)
-					break
-				}
-			}
-		}
-	})
+	for _, order := range slices.Backward(orders) {
+		indexes, _ := past.Undo(s, order.Index, counts) // nameUndone names one that is refused.
+		r.UndoneAgain = append(r.UndoneAgain, indexes...)
+	}
 	slices.Sort(r.UndoneAgain)
 	for _, index := range r.UndoneAgain {
 		r.Undone = append(r.Undone, p.firstIndex(index))
 	}
 	r.source, p.source = s, s.View()
 	return nil
-}
-
-func isPolicy(order *logpb.Revocable) bool {
-	return order.Kind == logpb.Revocable_KIND_RETENTION || order.Kind == logpb.Revocable_KIND_ROLLUP
-}
-
-// withObstacles returns the indexes of an order and of those that stand in its way, at any remove, as far as they pass a test.
-func withObstacles(view *state.View, order *logpb.Revocable, passes func(*logpb.Revocable) bool) []uint64 {
-	indexes := []uint64{order.Index}
-	for i := 0; i < len(indexes); i++ {
-		for _, obstacle := range view.Jobs().Revocable(indexes[i]).GetObstacles() {
-			if !slices.Contains(indexes, obstacle.Index) && passes(view.Jobs().Revocable(obstacle.Index)) {
-				indexes = append(indexes, obstacle.Index)
-			}
-		}
-	}
-	slices.Sort(indexes)
-	return indexes
 }
 
 // copyOf returns a state that can be changed, and that shares the view's memory.

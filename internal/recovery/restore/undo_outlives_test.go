@@ -135,3 +135,15 @@ func TestNoUndoEndsTheDoubtOfARestore(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLossOfAFileEndsNoUndoOfADrop(t *testing.T) {
+	r := newRuin(t)
+	lost := r.save(t, at(1))
+	r.save(t, at(2))
+	mistake := r.byMistake().drop(t, "wind")
+	r.order(t, &logpb.Order{Table: "wind", KeepsUndos: true, Action: &logpb.Order_Lost{Lost: jobs.InputOf(lost)}})
+	r.undo(t, mistake).shows(t, 2)
+	if r.rollUp(t, "hours", firstHour); r.isWhole("hours", firstHour) {
+		t.Error("the undo has forgotten the loss")
+	}
+}

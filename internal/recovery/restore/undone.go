@@ -204,7 +204,7 @@ func (r *Restore) nameUndone(undone map[uint64]bool) {
 
 // adviseOnUndone says how to keep the rows that an order hides in the source, which refuses to undo it.
 func (p *aftermath) adviseOnUndone(index uint64) string {
-	if record := p.source.Jobs().Revocable(index); record == nil || isPolicy(record) {
+	if record := p.source.Jobs().Revocable(index); record == nil || past.IsPolicy(record) {
 		return ""
 	}
 	return fmt.Sprintf(" IT CANNOT BE UNDONE THERE, since later commands depend on it. To keep its rows, go back to before index %d, or to after its undo.", index)

@@ -7,9 +7,11 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/recovery/copies"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -38,7 +40,16 @@ func (r Recovery) CopyFiles(ctx context.Context, req *connect.Request[api.CopyFi
 			return nil, err
 		}
 	}
-	res := &api.CopyFilesResponse{}
+	if len(files) > 0 && req.Msg.First && view.Level() >= level.Eight {
+		if err := r.noteCopy(ctx, view, req.Msg, files[0].Table); err != nil {
+			return nil, err
+		}
+		// A delete from before the note does not name this copy, so it has to be repeated.
+		if view, _, err = r.node.Read(ctx, model.Freshness{Linearizable: true}); err != nil {
+			return nil, err
+		}
+	}
+	res := &api.CopyFilesResponse{UndoneDeletes: copies.UndoneAmong(req.Msg.HiddenDeletes, req.Msg.BackupIndex, view)}
 	if source := req.Msg.Source; source != nil {
 		deletes, err := copies.Source{Index: source.Index, Tables: source.Tables, Window: req.Msg.Window.AsDuration(), Undo: source.Undo, Earlier: source.EarlierDeletes}.LaterDeletes(view)
 		if err != nil {
@@ -72,6 +83,20 @@ func (r Recovery) checkNew(ctx context.Context, table string) error {
 	}
 	view, failure := r.node.Fetching(ctx, view, 1)
 	return cmp.Or(checkNew(view, table), failure())
+}
+
+// noteCopy records where the rows of a new table come from, before any is saved.
+func (r Recovery) noteCopy(ctx context.Context, view *state.View, req *api.CopyFilesRequest, table string) error {
+	copied := &logpb.TableCopy{Into: req.Into, Sources: req.Source.GetTables(), HasDeleted: req.Source == nil || req.ShowsDeleted || len(req.Source.Undo) > 0}
+	if len(copied.Sources) == 0 {
+		copied.Sources = copies.ChainOf(view, table)
+	}
+	note := &logpb.JobsCommand_Note{TableCopy: copied}
+	command, err := state.EncodeJobs(model.NewIDAt(r.node.Now()), &logpb.JobsCommand{Change: &logpb.JobsCommand_Note_{Note: note}})
+	if err == nil {
+		_, err = r.node.Propose(ctx, command)
+	}
+	return err
 }
 
 func (r Recovery) saveCopies(ctx context.Context, change model.Change, part state.CopyPart) error {

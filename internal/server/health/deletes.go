@@ -25,6 +25,7 @@ func DeletionsOf(view *state.View, listed []*logpb.Erasure, originals int, value
 	kept := view.Jobs().KeptFor(listed, originals)
 	for _, erasure := range listed {
 		d := deletionOf(view, erasure)
+		d.Copies = copiesHolding(view, erasure)
 		if d.Selects = describeDelete(erasure.Delete, values); values {
 			d.TagKey = erasures.TagKey(erasure.Delete)
 		}
@@ -39,6 +40,20 @@ func DeletionsOf(view *state.View, listed []*logpb.Erasure, originals int, value
 	}
 	WithholdLive(view, all...)
 	return all
+}
+
+// copiesHolding names the tables that were copied from a backup, and may have the rows of a delete which has not reached them.
+func copiesHolding(view *state.View, erasure *logpb.Erasure) (names []string) {
+	record := erasures.WithRecord(erasure).Record
+	for _, copied := range view.Jobs().TableCopies() {
+		isRepeated := copied.Index > erasure.Delete.Index && !copied.HasDeleted && !record.Drop
+		isOfSource := slices.Contains(copied.Sources, record.Raw) || slices.Contains(copied.Sources, record.Named)
+		isReached := copied.Into == record.Raw && copied.Index < erasure.Delete.Index
+		if isOfSource && !isRepeated && !isReached && view.Jobs().ShowsAny(view, []string{copied.Into}, spans.Of(erasure.Delete)) {
+			names = append(names, copied.Into)
+		}
+	}
+	return names
 }
 
 // WithholdLive takes those that a live file needs out of the originals that some deletes name. After a restore, no

@@ -42,6 +42,9 @@ type Bin struct {
 	// unanswered is the record of NoteUnanswered.
 	unanswered []uint64
 	standbys   []*logpb.Standby
+	// move is nil unless the cluster has come from another bucket.
+	move        *logpb.Move
+	tableCopies []*logpb.TableCopy
 }
 
 // State changes a bin. One goroutine does that, in the order of the log.
@@ -72,6 +75,7 @@ func (v *Bin) Store(stored *logpb.JobsState) (tombstones, erased *cow.Queue, hel
 	stored.Sweep, stored.Checkpoints, stored.Requeued = v.sweep, v.checkpoints, v.requeued
 	stored.CollectionReach, stored.Revocations, stored.Forked = v.reach, v.revocations, v.forked
 	stored.Unanswered, stored.Standbys = v.unanswered, v.standbys
+	stored.Move, stored.TableCopies = v.move, v.tableCopies
 	if stored.Adoptions = v.adoptions; v.adoptions != nil {
 		held = v.originalQueues()
 	}
@@ -99,6 +103,7 @@ func (s *State) Load(stored *logpb.JobsState) error {
 	s.sweep, s.checkpoints, s.requeued, s.adoptions = stored.Sweep, stored.Checkpoints, stored.Requeued, stored.Adoptions
 	s.reach, s.revocations, s.forked = stored.CollectionReach, stored.Revocations, stored.Forked
 	s.unanswered, s.standbys = stored.Unanswered, stored.Standbys
+	s.move, s.tableCopies = stored.Move, stored.TableCopies
 	for _, h := range stored.Holds {
 		s.holds = append(s.holds, hold{Hold: h})
 	}

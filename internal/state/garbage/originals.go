@@ -72,8 +72,11 @@ func (v *Bin) aliasesIn(queues []cow.Queue) iter.Seq[Tombstone] {
 	}
 }
 
-// Sweepable reports whether the sweep could take an object under a declared prefix for an orphan.
+// Sweepable reports whether the sweep could take an object outside the cluster's folder for an orphan.
 func (v *Bin) Sweepable(key string) bool {
+	if v.AwaitsFirstPass() && v.CameWithMove(key) {
+		return true
+	}
 	if !slices.ContainsFunc(v.sweep.Prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) }) {
 		return false
 	}
@@ -250,6 +253,8 @@ func (s *State) ForgetOriginals(check *logpb.OriginalsCheck) {
 		switch alias, _ := model.ParseAlias(t.Key); {
 		case !gone[string(alias.ID[:])]:
 			s.pushTombstone(&s.kept, t)
+		case !alias.Owned && s.wasLeftBehind(alias): // Nobody need have deleted it, so it may yet be put here.
+			s.pushTombstone(&s.condemned, t)
 		case erased[string(alias.ID[:])] && t.Burial.GetOriginal() != nil:
 			// See ErasedOriginals.
 			alias.Owned, t.Burial.Original.Lost = false, true

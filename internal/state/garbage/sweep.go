@@ -39,12 +39,6 @@ func (s *State) restartSweep(held, spares bool, prefixes []string) {
 	}
 }
 
-// ForgetPasses is for a state that goes on in another bucket, in which none of them has looked.
-func (s *State) ForgetPasses() {
-	s.sweep = proto.CloneOf(s.sweep)
-	s.sweep.Passes = nil
-}
-
 // NoteFounded remembers when the first leader began its work.
 func (s *State) NoteFounded(clock jobs.Clock) {
 	if s.sweep.Founded == 0 {
@@ -111,7 +105,7 @@ func (s *State) LandSweep(job *logpb.Job, result *logpb.JobResult, env jobs.Env)
 	if env.Level >= level.Four && s.board.SweepOrderedSince(job.Index) {
 		return model.Refuse(model.Conflict, "the sweep has begun again since the job opened")
 	}
-	registrable := func(key string) bool { return !s.board.Barred(key, env.Clock) && !s.spentAhead(key, env) }
+	registrable := func(key string) bool { return !s.board.Barred(s.NamedBy(key), env.Clock) && !s.spentAhead(key, env) }
 	malformed := func(id []byte) bool { return len(id) != len(model.ID{}) }
 	if max(len(result.Orphans), len(result.Spent)) > jobs.MaxFiles || slices.ContainsFunc(result.Orphans, registrable) || slices.ContainsFunc(result.Spent, malformed) {
 		return model.Refuse(model.Invalid, "the sweep names too many keys, or one that could still be registered")

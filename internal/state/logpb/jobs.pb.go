@@ -500,6 +500,8 @@ type Order struct {
 	//	*Order_Finalize
 	//	*Order_Patterns
 	Action isOrder_Action `protobuf_oneof:"action"`
+	// From level 8, with lost: the drop of a table with no rollup can still be undone.
+	KeepsUndos bool `protobuf:"varint,840,opt,name=keeps_undos,json=keepsUndos,proto3" json:"keeps_undos,omitempty"`
 	// Which of the table's rollups to clear, pause or resume. It may be left out if there is one.
 	Into string `protobuf:"bytes,15,opt,name=into,proto3" json:"into,omitempty"`
 	// Set at apply.
@@ -829,6 +831,13 @@ func (x *Order) GetPatterns() *PatternEdits {
 		}
 	}
 	return nil
+}
+
+func (x *Order) GetKeepsUndos() bool {
+	if x != nil {
+		return x.KeepsUndos
+	}
+	return false
 }
 
 func (x *Order) GetInto() string {
@@ -3320,8 +3329,11 @@ type JobsState struct {
 	Revocables []*Revocable `protobuf:"bytes,490,rep,name=revocables,proto3" json:"revocables,omitempty"`
 	// The erasures of those. They join the others when they are final.
 	HiddenErasures []*Erasure `protobuf:"bytes,491,rep,name=hidden_erasures,json=hiddenErasures,proto3" json:"hidden_erasures,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From level 8.
+	Move          *Move        `protobuf:"bytes,840,opt,name=move,proto3" json:"move,omitempty"`
+	TableCopies   []*TableCopy `protobuf:"bytes,841,rep,name=table_copies,json=tableCopies,proto3" json:"table_copies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobsState) Reset() {
@@ -3567,6 +3579,20 @@ func (x *JobsState) GetRevocables() []*Revocable {
 func (x *JobsState) GetHiddenErasures() []*Erasure {
 	if x != nil {
 		return x.HiddenErasures
+	}
+	return nil
+}
+
+func (x *JobsState) GetMove() *Move {
+	if x != nil {
+		return x.Move
+	}
+	return nil
+}
+
+func (x *JobsState) GetTableCopies() []*TableCopy {
+	if x != nil {
+		return x.TableCopies
 	}
 	return nil
 }
@@ -5043,8 +5069,10 @@ type JobsCommand_Note struct {
 	Foreign []string `protobuf:"bytes,1,rep,name=foreign,proto3" json:"foreign,omitempty"`
 	Change  []byte   `protobuf:"bytes,141,opt,name=change,proto3" json:"change,omitempty"`
 	// A merge in this table was refused, since no writer could check it.
-	Unchecked     string               `protobuf:"bytes,2,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
-	Originals     *OriginalsCheck      `protobuf:"bytes,140,opt,name=originals,proto3" json:"originals,omitempty"`
+	Unchecked string          `protobuf:"bytes,2,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
+	Originals *OriginalsCheck `protobuf:"bytes,140,opt,name=originals,proto3" json:"originals,omitempty"`
+	// From level 8, and alone: a copy out of a backup is about to be saved.
+	TableCopy     *TableCopy           `protobuf:"bytes,840,opt,name=table_copy,json=tableCopy,proto3" json:"table_copy,omitempty"`
 	Settled       *JobsCommand_Settled `protobuf:"bytes,880,opt,name=settled,proto3" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5104,6 +5132,13 @@ func (x *JobsCommand_Note) GetUnchecked() string {
 func (x *JobsCommand_Note) GetOriginals() *OriginalsCheck {
 	if x != nil {
 		return x.Originals
+	}
+	return nil
+}
+
+func (x *JobsCommand_Note) GetTableCopy() *TableCopy {
+	if x != nil {
+		return x.TableCopy
 	}
 	return nil
 }
@@ -6479,7 +6514,7 @@ var File_keelson_log_v1_jobs_proto protoreflect.FileDescriptor
 
 const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\n" +
-	"\x19keelson/log/v1/jobs.proto\x12\x0ekeelson.log.v1\x1a\x1ckeelson/log/v1/objects.proto\x1a\x1bkeelson/log/v1/roster.proto\"\x9a\b\n" +
+	"\x19keelson/log/v1/jobs.proto\x12\x0ekeelson.log.v1\x1a\x1ckeelson/log/v1/objects.proto\x1a\x1bkeelson/log/v1/roster.proto\"\xd5\b\n" +
 	"\vJobsCommand\x12-\n" +
 	"\x05order\x18\x01 \x01(\v2\x15.keelson.log.v1.OrderH\x00R\x05order\x120\n" +
 	"\x06intent\x18\x02 \x01(\v2\x16.keelson.log.v1.IntentH\x00R\x06intent\x12+\n" +
@@ -6493,12 +6528,14 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\thash_tags\x18\x84\x01 \x01(\v2$.keelson.log.v1.JobsCommand.HashTagsH\x00R\bhashTags\x1a*\n" +
 	"\x04Copy\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\fR\x03job\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\x1a\xd6\x01\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x1a\x91\x02\n" +
 	"\x04Note\x12\x18\n" +
 	"\aforeign\x18\x01 \x03(\tR\aforeign\x12\x17\n" +
 	"\x06change\x18\x8d\x01 \x01(\fR\x06change\x12\x1c\n" +
 	"\tunchecked\x18\x02 \x01(\tR\tunchecked\x12=\n" +
-	"\toriginals\x18\x8c\x01 \x01(\v2\x1e.keelson.log.v1.OriginalsCheckR\toriginals\x12>\n" +
+	"\toriginals\x18\x8c\x01 \x01(\v2\x1e.keelson.log.v1.OriginalsCheckR\toriginals\x129\n" +
+	"\n" +
+	"table_copy\x18\xc8\x06 \x01(\v2\x19.keelson.log.v1.TableCopyR\ttableCopy\x12>\n" +
 	"\asettled\x18\xf0\x06 \x01(\v2#.keelson.log.v1.JobsCommand.SettledR\asettled\x1aJ\n" +
 	"\aSettled\x12\x18\n" +
 	"\aindexes\x18\x01 \x03(\x04R\aindexes\x12%\n" +
@@ -6511,7 +6548,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04Halt\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reasonB\b\n" +
-	"\x06change\"\xa9\f\n" +
+	"\x06change\"\xcb\f\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x1e\n" +
@@ -6548,7 +6585,9 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x0eremove_standby\x18\xd9\x04 \x01(\tH\x00R\rremoveStandby\x121\n" +
 	"\x06revoke\x18\xea\x03 \x01(\v2\x16.keelson.log.v1.UndoneH\x00R\x06revoke\x12\x1d\n" +
 	"\bfinalize\x18\xeb\x03 \x01(\x04H\x00R\bfinalize\x12;\n" +
-	"\bpatterns\x18\xb4\x06 \x01(\v2\x1c.keelson.log.v1.PatternEditsH\x00R\bpatterns\x12\x12\n" +
+	"\bpatterns\x18\xb4\x06 \x01(\v2\x1c.keelson.log.v1.PatternEditsH\x00R\bpatterns\x12 \n" +
+	"\vkeeps_undos\x18\xc8\x06 \x01(\bR\n" +
+	"keepsUndos\x12\x12\n" +
 	"\x04into\x18\x0f \x01(\tR\x04into\x12\x14\n" +
 	"\x05index\x18\v \x01(\x04R\x05index\x12\x0e\n" +
 	"\x02at\x18\f \x01(\x03R\x02at\x12\x15\n" +
@@ -6852,7 +6891,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\bset_back\x18- \x01(\x04R\asetBack\x1a>\n" +
 	"\x04Pass\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x03R\ahorizon\x12\x1c\n" +
-	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\"\xbe\v\n" +
+	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\"\xa8\f\n" +
 	"\tJobsState\x122\n" +
 	"\x06tables\x18\x01 \x03(\v2\x1a.keelson.log.v1.TableStateR\x06tables\x12'\n" +
 	"\x04open\x18\x02 \x03(\v2\x13.keelson.log.v1.JobR\x04open\x123\n" +
@@ -6890,7 +6929,9 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\n" +
 	"revocables\x18\xea\x03 \x03(\v2\x19.keelson.log.v1.RevocableR\n" +
 	"revocables\x12A\n" +
-	"\x0fhidden_erasures\x18\xeb\x03 \x03(\v2\x17.keelson.log.v1.ErasureR\x0ehiddenErasures\x1a/\n" +
+	"\x0fhidden_erasures\x18\xeb\x03 \x03(\v2\x17.keelson.log.v1.ErasureR\x0ehiddenErasures\x12)\n" +
+	"\x04move\x18\xc8\x06 \x01(\v2\x14.keelson.log.v1.MoveR\x04move\x12=\n" +
+	"\ftable_copies\x18\xc9\x06 \x03(\v2\x19.keelson.log.v1.TableCopyR\vtableCopies\x1a/\n" +
 	"\x05Queue\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03endB\x0f\n" +
@@ -7154,7 +7195,9 @@ var file_keelson_log_v1_jobs_proto_goTypes = []any{
 	(*Requeued)(nil),             // 65: keelson.log.v1.Requeued
 	(*Adoptions)(nil),            // 66: keelson.log.v1.Adoptions
 	(*Revocation)(nil),           // 67: keelson.log.v1.Revocation
-	(*OriginalsCheck)(nil),       // 68: keelson.log.v1.OriginalsCheck
+	(*Move)(nil),                 // 68: keelson.log.v1.Move
+	(*TableCopy)(nil),            // 69: keelson.log.v1.TableCopy
+	(*OriginalsCheck)(nil),       // 70: keelson.log.v1.OriginalsCheck
 }
 var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	5,   // 0: keelson.log.v1.JobsCommand.order:type_name -> keelson.log.v1.Order
@@ -7234,69 +7277,72 @@ var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	63,  // 74: keelson.log.v1.JobsState.standbys:type_name -> keelson.log.v1.Standby
 	6,   // 75: keelson.log.v1.JobsState.revocables:type_name -> keelson.log.v1.Revocable
 	12,  // 76: keelson.log.v1.JobsState.hidden_erasures:type_name -> keelson.log.v1.Erasure
-	25,  // 77: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
-	9,   // 78: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
-	11,  // 79: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
-	30,  // 80: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
-	29,  // 81: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
-	30,  // 82: keelson.log.v1.TableRecord.gone:type_name -> keelson.log.v1.Stretch
-	30,  // 83: keelson.log.v1.TableRecord.unchecked:type_name -> keelson.log.v1.Stretch
-	30,  // 84: keelson.log.v1.TableRecord.untouched:type_name -> keelson.log.v1.Stretch
-	28,  // 85: keelson.log.v1.TableRecord.reserved:type_name -> keelson.log.v1.Reservation
-	26,  // 86: keelson.log.v1.TableRecord.schema:type_name -> keelson.log.v1.TableSchema
-	30,  // 87: keelson.log.v1.TableRecord.removals:type_name -> keelson.log.v1.Stretch
-	30,  // 88: keelson.log.v1.TableRecord.texts_unknown:type_name -> keelson.log.v1.Stretch
-	30,  // 89: keelson.log.v1.TableRecord.vouchable:type_name -> keelson.log.v1.Stretch
-	30,  // 90: keelson.log.v1.TableRecord.veiled:type_name -> keelson.log.v1.Stretch
-	7,   // 91: keelson.log.v1.TableSchema.undescribed:type_name -> keelson.log.v1.Span
-	11,  // 92: keelson.log.v1.StandingDelete.delete:type_name -> keelson.log.v1.RowDelete
-	30,  // 93: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
-	9,   // 94: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
-	30,  // 95: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
-	30,  // 96: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
-	30,  // 97: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
-	30,  // 98: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
-	30,  // 99: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
-	30,  // 100: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
-	30,  // 101: keelson.log.v1.RollupRecord.redacted:type_name -> keelson.log.v1.Stretch
-	30,  // 102: keelson.log.v1.RollupRecord.surplus:type_name -> keelson.log.v1.Stretch
-	30,  // 103: keelson.log.v1.RollupRecord.dropped:type_name -> keelson.log.v1.Stretch
-	11,  // 104: keelson.log.v1.RollupRecord.surplus_of:type_name -> keelson.log.v1.RowDelete
-	30,  // 105: keelson.log.v1.RollupRecord.thinned:type_name -> keelson.log.v1.Stretch
-	8,   // 106: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
-	9,   // 107: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
-	9,   // 108: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
-	11,  // 109: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
-	30,  // 110: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
-	30,  // 111: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
-	30,  // 112: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
-	54,  // 113: keelson.log.v1.UndoStep.freeze:type_name -> keelson.log.v1.UndoStep.Freeze
-	55,  // 114: keelson.log.v1.UndoStep.stage:type_name -> keelson.log.v1.UndoStep.Stage
-	56,  // 115: keelson.log.v1.UndoStep.switch:type_name -> keelson.log.v1.UndoStep.Switch
-	53,  // 116: keelson.log.v1.UndoStep.extend:type_name -> keelson.log.v1.UndoStep.Extend
-	3,   // 117: keelson.log.v1.PendingUndo.phase:type_name -> keelson.log.v1.PendingUndo.Phase
-	57,  // 118: keelson.log.v1.Undone.tables:type_name -> keelson.log.v1.Undone.Table
-	59,  // 119: keelson.log.v1.Undone.overtaken:type_name -> keelson.log.v1.Undone.Write
-	5,   // 120: keelson.log.v1.PatternEdits.edits:type_name -> keelson.log.v1.Order
-	68,  // 121: keelson.log.v1.JobsCommand.Note.originals:type_name -> keelson.log.v1.OriginalsCheck
-	38,  // 122: keelson.log.v1.JobsCommand.Note.settled:type_name -> keelson.log.v1.JobsCommand.Settled
-	16,  // 123: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
-	7,   // 124: keelson.log.v1.DeleteRecord.Rollup.kept:type_name -> keelson.log.v1.Span
-	8,   // 125: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
-	25,  // 126: keelson.log.v1.UndoStep.Switch.tables:type_name -> keelson.log.v1.TableRecord
-	12,  // 127: keelson.log.v1.UndoStep.Switch.erasures:type_name -> keelson.log.v1.Erasure
-	27,  // 128: keelson.log.v1.UndoStep.Switch.standing:type_name -> keelson.log.v1.StandingDelete
-	5,   // 129: keelson.log.v1.UndoStep.Switch.order:type_name -> keelson.log.v1.Order
-	58,  // 130: keelson.log.v1.Undone.Table.returned:type_name -> keelson.log.v1.Undone.Files
-	58,  // 131: keelson.log.v1.Undone.Table.withdrawn:type_name -> keelson.log.v1.Undone.Files
-	58,  // 132: keelson.log.v1.Undone.Table.uncovered:type_name -> keelson.log.v1.Undone.Files
-	58,  // 133: keelson.log.v1.Undone.Table.expiring:type_name -> keelson.log.v1.Undone.Files
-	7,   // 134: keelson.log.v1.Undone.Write.span:type_name -> keelson.log.v1.Span
-	135, // [135:135] is the sub-list for method output_type
-	135, // [135:135] is the sub-list for method input_type
-	135, // [135:135] is the sub-list for extension type_name
-	135, // [135:135] is the sub-list for extension extendee
-	0,   // [0:135] is the sub-list for field type_name
+	68,  // 77: keelson.log.v1.JobsState.move:type_name -> keelson.log.v1.Move
+	69,  // 78: keelson.log.v1.JobsState.table_copies:type_name -> keelson.log.v1.TableCopy
+	25,  // 79: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
+	9,   // 80: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
+	11,  // 81: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
+	30,  // 82: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
+	29,  // 83: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
+	30,  // 84: keelson.log.v1.TableRecord.gone:type_name -> keelson.log.v1.Stretch
+	30,  // 85: keelson.log.v1.TableRecord.unchecked:type_name -> keelson.log.v1.Stretch
+	30,  // 86: keelson.log.v1.TableRecord.untouched:type_name -> keelson.log.v1.Stretch
+	28,  // 87: keelson.log.v1.TableRecord.reserved:type_name -> keelson.log.v1.Reservation
+	26,  // 88: keelson.log.v1.TableRecord.schema:type_name -> keelson.log.v1.TableSchema
+	30,  // 89: keelson.log.v1.TableRecord.removals:type_name -> keelson.log.v1.Stretch
+	30,  // 90: keelson.log.v1.TableRecord.texts_unknown:type_name -> keelson.log.v1.Stretch
+	30,  // 91: keelson.log.v1.TableRecord.vouchable:type_name -> keelson.log.v1.Stretch
+	30,  // 92: keelson.log.v1.TableRecord.veiled:type_name -> keelson.log.v1.Stretch
+	7,   // 93: keelson.log.v1.TableSchema.undescribed:type_name -> keelson.log.v1.Span
+	11,  // 94: keelson.log.v1.StandingDelete.delete:type_name -> keelson.log.v1.RowDelete
+	30,  // 95: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
+	9,   // 96: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
+	30,  // 97: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
+	30,  // 98: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
+	30,  // 99: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
+	30,  // 100: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
+	30,  // 101: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
+	30,  // 102: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
+	30,  // 103: keelson.log.v1.RollupRecord.redacted:type_name -> keelson.log.v1.Stretch
+	30,  // 104: keelson.log.v1.RollupRecord.surplus:type_name -> keelson.log.v1.Stretch
+	30,  // 105: keelson.log.v1.RollupRecord.dropped:type_name -> keelson.log.v1.Stretch
+	11,  // 106: keelson.log.v1.RollupRecord.surplus_of:type_name -> keelson.log.v1.RowDelete
+	30,  // 107: keelson.log.v1.RollupRecord.thinned:type_name -> keelson.log.v1.Stretch
+	8,   // 108: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
+	9,   // 109: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
+	9,   // 110: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
+	11,  // 111: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
+	30,  // 112: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
+	30,  // 113: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
+	30,  // 114: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
+	54,  // 115: keelson.log.v1.UndoStep.freeze:type_name -> keelson.log.v1.UndoStep.Freeze
+	55,  // 116: keelson.log.v1.UndoStep.stage:type_name -> keelson.log.v1.UndoStep.Stage
+	56,  // 117: keelson.log.v1.UndoStep.switch:type_name -> keelson.log.v1.UndoStep.Switch
+	53,  // 118: keelson.log.v1.UndoStep.extend:type_name -> keelson.log.v1.UndoStep.Extend
+	3,   // 119: keelson.log.v1.PendingUndo.phase:type_name -> keelson.log.v1.PendingUndo.Phase
+	57,  // 120: keelson.log.v1.Undone.tables:type_name -> keelson.log.v1.Undone.Table
+	59,  // 121: keelson.log.v1.Undone.overtaken:type_name -> keelson.log.v1.Undone.Write
+	5,   // 122: keelson.log.v1.PatternEdits.edits:type_name -> keelson.log.v1.Order
+	70,  // 123: keelson.log.v1.JobsCommand.Note.originals:type_name -> keelson.log.v1.OriginalsCheck
+	69,  // 124: keelson.log.v1.JobsCommand.Note.table_copy:type_name -> keelson.log.v1.TableCopy
+	38,  // 125: keelson.log.v1.JobsCommand.Note.settled:type_name -> keelson.log.v1.JobsCommand.Settled
+	16,  // 126: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
+	7,   // 127: keelson.log.v1.DeleteRecord.Rollup.kept:type_name -> keelson.log.v1.Span
+	8,   // 128: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
+	25,  // 129: keelson.log.v1.UndoStep.Switch.tables:type_name -> keelson.log.v1.TableRecord
+	12,  // 130: keelson.log.v1.UndoStep.Switch.erasures:type_name -> keelson.log.v1.Erasure
+	27,  // 131: keelson.log.v1.UndoStep.Switch.standing:type_name -> keelson.log.v1.StandingDelete
+	5,   // 132: keelson.log.v1.UndoStep.Switch.order:type_name -> keelson.log.v1.Order
+	58,  // 133: keelson.log.v1.Undone.Table.returned:type_name -> keelson.log.v1.Undone.Files
+	58,  // 134: keelson.log.v1.Undone.Table.withdrawn:type_name -> keelson.log.v1.Undone.Files
+	58,  // 135: keelson.log.v1.Undone.Table.uncovered:type_name -> keelson.log.v1.Undone.Files
+	58,  // 136: keelson.log.v1.Undone.Table.expiring:type_name -> keelson.log.v1.Undone.Files
+	7,   // 137: keelson.log.v1.Undone.Write.span:type_name -> keelson.log.v1.Span
+	138, // [138:138] is the sub-list for method output_type
+	138, // [138:138] is the sub-list for method input_type
+	138, // [138:138] is the sub-list for extension type_name
+	138, // [138:138] is the sub-list for extension extendee
+	0,   // [0:138] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_jobs_proto_init() }

@@ -476,6 +476,141 @@ func (x *OriginalsCheck) GetErased() [][]byte {
 	return nil
 }
 
+// Move says that a promotion, or the restore of a copy, has put the cluster into another bucket.
+type Move struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Where and when the epoch began.
+	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	At    int64  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	// Until this time only a mirror had written to the cluster's prefix. It is zero for a copy that another program made.
+	MirroredUntil int64 `protobuf:"varint,3,opt,name=mirrored_until,json=mirroredUntil,proto3" json:"mirrored_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Move) Reset() {
+	*x = Move{}
+	mi := &file_keelson_log_v1_objects_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Move) ProtoMessage() {}
+
+func (x *Move) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_objects_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Move.ProtoReflect.Descriptor instead.
+func (*Move) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_objects_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Move) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Move) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Move) GetMirroredUntil() int64 {
+	if x != nil {
+		return x.MirroredUntil
+	}
+	return 0
+}
+
+// TableCopy says where the rows of a table came from.
+type TableCopy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Into  string                 `protobuf:"bytes,1,opt,name=into,proto3" json:"into,omitempty"`
+	// The table in the backup, and those that it was made or copied from.
+	Sources []string `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
+	// The caller asked for the rows of some deletes.
+	HasDeleted bool `protobuf:"varint,3,opt,name=has_deleted,json=hasDeleted,proto3" json:"has_deleted,omitempty"`
+	// Set at apply.
+	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableCopy) Reset() {
+	*x = TableCopy{}
+	mi := &file_keelson_log_v1_objects_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableCopy) ProtoMessage() {}
+
+func (x *TableCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_objects_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableCopy.ProtoReflect.Descriptor instead.
+func (*TableCopy) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_objects_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TableCopy) GetInto() string {
+	if x != nil {
+		return x.Into
+	}
+	return ""
+}
+
+func (x *TableCopy) GetSources() []string {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+func (x *TableCopy) GetHasDeleted() bool {
+	if x != nil {
+		return x.HasDeleted
+	}
+	return false
+}
+
+func (x *TableCopy) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // Revocation makes void the tombstones that some tables got from one index through another. An undo has listed their files again.
 type Revocation struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -490,7 +625,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_keelson_log_v1_objects_proto_msgTypes[5]
+	mi := &file_keelson_log_v1_objects_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +637,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_objects_proto_msgTypes[5]
+	mi := &file_keelson_log_v1_objects_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +650,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_objects_proto_rawDescGZIP(), []int{5}
+	return file_keelson_log_v1_objects_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Revocation) GetTables() []string {
@@ -561,7 +696,7 @@ type Collection struct {
 
 func (x *Collection) Reset() {
 	*x = Collection{}
-	mi := &file_keelson_log_v1_objects_proto_msgTypes[6]
+	mi := &file_keelson_log_v1_objects_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +708,7 @@ func (x *Collection) String() string {
 func (*Collection) ProtoMessage() {}
 
 func (x *Collection) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_objects_proto_msgTypes[6]
+	mi := &file_keelson_log_v1_objects_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +721,7 @@ func (x *Collection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collection.ProtoReflect.Descriptor instead.
 func (*Collection) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_objects_proto_rawDescGZIP(), []int{6}
+	return file_keelson_log_v1_objects_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Collection) GetHold() []byte {
@@ -630,7 +765,7 @@ type Requeued struct {
 
 func (x *Requeued) Reset() {
 	*x = Requeued{}
-	mi := &file_keelson_log_v1_objects_proto_msgTypes[7]
+	mi := &file_keelson_log_v1_objects_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +777,7 @@ func (x *Requeued) String() string {
 func (*Requeued) ProtoMessage() {}
 
 func (x *Requeued) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_objects_proto_msgTypes[7]
+	mi := &file_keelson_log_v1_objects_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +790,7 @@ func (x *Requeued) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requeued.ProtoReflect.Descriptor instead.
 func (*Requeued) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_objects_proto_rawDescGZIP(), []int{7}
+	return file_keelson_log_v1_objects_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Requeued) GetSince() uint64 {
@@ -690,7 +825,7 @@ type SweptPrefix struct {
 
 func (x *SweptPrefix) Reset() {
 	*x = SweptPrefix{}
-	mi := &file_keelson_log_v1_objects_proto_msgTypes[8]
+	mi := &file_keelson_log_v1_objects_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +837,7 @@ func (x *SweptPrefix) String() string {
 func (*SweptPrefix) ProtoMessage() {}
 
 func (x *SweptPrefix) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_objects_proto_msgTypes[8]
+	mi := &file_keelson_log_v1_objects_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +850,7 @@ func (x *SweptPrefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweptPrefix.ProtoReflect.Descriptor instead.
 func (*SweptPrefix) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_objects_proto_rawDescGZIP(), []int{8}
+	return file_keelson_log_v1_objects_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SweptPrefix) GetPrefix() string {
@@ -747,7 +882,7 @@ type Standby struct {
 
 func (x *Standby) Reset() {
 	*x = Standby{}
-	mi := &file_keelson_log_v1_objects_proto_msgTypes[9]
+	mi := &file_keelson_log_v1_objects_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +894,7 @@ func (x *Standby) String() string {
 func (*Standby) ProtoMessage() {}
 
 func (x *Standby) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_objects_proto_msgTypes[9]
+	mi := &file_keelson_log_v1_objects_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +907,7 @@ func (x *Standby) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standby.ProtoReflect.Descriptor instead.
 func (*Standby) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_objects_proto_rawDescGZIP(), []int{9}
+	return file_keelson_log_v1_objects_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Standby) GetName() string {
@@ -844,7 +979,17 @@ const file_keelson_log_v1_objects_proto_rawDesc = "" +
 	"\x0eOriginalsCheck\x12\x18\n" +
 	"\achecked\x18\x01 \x01(\rR\achecked\x12\x12\n" +
 	"\x04gone\x18\x02 \x03(\fR\x04gone\x12\x16\n" +
-	"\x06erased\x18\x03 \x03(\fR\x06erased\"s\n" +
+	"\x06erased\x18\x03 \x03(\fR\x06erased\"S\n" +
+	"\x04Move\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\x12%\n" +
+	"\x0emirrored_until\x18\x03 \x01(\x03R\rmirroredUntil\"p\n" +
+	"\tTableCopy\x12\x12\n" +
+	"\x04into\x18\x01 \x01(\tR\x04into\x12\x18\n" +
+	"\asources\x18\x02 \x03(\tR\asources\x12\x1f\n" +
+	"\vhas_deleted\x18\x03 \x01(\bR\n" +
+	"hasDeleted\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\"s\n" +
 	"\n" +
 	"Revocation\x12\x16\n" +
 	"\x06tables\x18\x01 \x03(\tR\x06tables\x12\x14\n" +
@@ -882,18 +1027,20 @@ func file_keelson_log_v1_objects_proto_rawDescGZIP() []byte {
 	return file_keelson_log_v1_objects_proto_rawDescData
 }
 
-var file_keelson_log_v1_objects_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_keelson_log_v1_objects_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_keelson_log_v1_objects_proto_goTypes = []any{
 	(*Hold)(nil),           // 0: keelson.log.v1.Hold
 	(*Burial)(nil),         // 1: keelson.log.v1.Burial
 	(*KeptOriginal)(nil),   // 2: keelson.log.v1.KeptOriginal
 	(*Adoptions)(nil),      // 3: keelson.log.v1.Adoptions
 	(*OriginalsCheck)(nil), // 4: keelson.log.v1.OriginalsCheck
-	(*Revocation)(nil),     // 5: keelson.log.v1.Revocation
-	(*Collection)(nil),     // 6: keelson.log.v1.Collection
-	(*Requeued)(nil),       // 7: keelson.log.v1.Requeued
-	(*SweptPrefix)(nil),    // 8: keelson.log.v1.SweptPrefix
-	(*Standby)(nil),        // 9: keelson.log.v1.Standby
+	(*Move)(nil),           // 5: keelson.log.v1.Move
+	(*TableCopy)(nil),      // 6: keelson.log.v1.TableCopy
+	(*Revocation)(nil),     // 7: keelson.log.v1.Revocation
+	(*Collection)(nil),     // 8: keelson.log.v1.Collection
+	(*Requeued)(nil),       // 9: keelson.log.v1.Requeued
+	(*SweptPrefix)(nil),    // 10: keelson.log.v1.SweptPrefix
+	(*Standby)(nil),        // 11: keelson.log.v1.Standby
 }
 var file_keelson_log_v1_objects_proto_depIdxs = []int32{
 	2, // 0: keelson.log.v1.Burial.original:type_name -> keelson.log.v1.KeptOriginal
@@ -915,7 +1062,7 @@ func file_keelson_log_v1_objects_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_objects_proto_rawDesc), len(file_keelson_log_v1_objects_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,14 +35,15 @@ func (s *State) Repeat(apply func()) {
 }
 
 // planLoss does for one file what a restore does for all whose objects are gone.
-func planLoss(table string, lost *logpb.JobResult_Input, files jobs.Lister) (plan, error) {
+func planLoss(order *logpb.Order, files jobs.Lister) (plan, error) {
+	table, lost := order.Table, order.GetLost()
 	for file := range files.Files(model.Selection{Table: table, Span: model.Span{Min: lost.GetMinTime(), Max: lost.GetMinTime()}}) {
 		if string(file.ID[:]) == string(lost.GetId()) {
 			return plan{apply: func(s *State, env jobs.Env) {
 				env.Lost = true
 				env.Catalog.Swap(nil, []model.File{file})
 				s.changedFiles(nil, []model.File{file}, env)
-				s.lose([]model.File{file}, env)
+				s.loseFiles([]model.File{file}, order.KeepsUndos, env)
 			}}, nil
 		}
 	}
@@ -50,14 +51,16 @@ func planLoss(table string, lost *logpb.JobResult_Input, files jobs.Lister) (pla
 }
 
 // lose keeps the rollups from shrinking when files have left the catalog with no delete or expiry.
-func (s *State) lose(lost []model.File, env jobs.Env) {
+func (s *State) lose(lost []model.File, env jobs.Env) { s.loseFiles(lost, true, env) }
+
+func (s *State) loseFiles(lost []model.File, keepsUndos bool, env jobs.Env) {
 	if len(lost) == 0 {
 		return
 	}
 	spans, roots := map[string]spans.Timeline{}, map[string]bool{}
 	for i := range lost {
 		if name := lost[i].Table; !s.Table(name).HidesAll(&lost[i]) {
-			s.obstructMarks(name, lost[i].Span, "the loss of a file", env)
+			s.noteLossInUndos(name, lost[i].Span, keepsUndos, env)
 			if !s.trusting && s.Table(name).Rollup == nil {
 				s.markGone(name, lost[i].Span)
 			}
@@ -71,6 +74,25 @@ func (s *State) lose(lost []model.File, env jobs.Env) {
 			s.repair(r, spans[root], spans, env)
 		}
 	}
+}
+
+// noteLossInUndos keeps an undo from putting back what a table knew before a loss. One that concerns no rollup only needs
+// to know of it, though an entry from below level 8 ends that too.
+func (s *State) noteLossInUndos(table string, span model.Span, keepsUndos bool, env jobs.Env) {
+	if !keepsUndos || len(s.UndosEndedByLoss(table, span)) > 0 {
+		s.obstructMarks(table, span, "the loss of a file", env)
+		return
+	}
+	s.amendBefore(table, func(t *Table) {
+		if t.Rollup == nil {
+			t.loseRows(span)
+		}
+	})
+}
+
+// UndosEndedByLoss returns the orders that could not be undone once a table had lost a file within a span.
+func (v *View) UndosEndedByLoss(table string, span model.Span) []*logpb.Revocable {
+	return slices.DeleteFunc(v.guardsAround(table), func(guard *logpb.Revocable) bool { return !marks(guard, span) || len(guard.Tables) == 1 })
 }
 
 // repair decides a rollup's windows, given the spans in which its source lacks rows for good. There, the

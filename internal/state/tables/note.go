@@ -12,7 +12,10 @@ import (
 const MaxUnmerged = 256
 
 // takeNote records what only a writer's executor could tell.
-func (s *State) takeNote(note *logpb.JobsCommand_Note) error {
+func (s *State) takeNote(note *logpb.JobsCommand_Note, env jobs.Env) error {
+	if note.TableCopy != nil {
+		return s.garbage.NoteTableCopy(note.TableCopy, env.At.Index)
+	}
 	if len(note.Foreign) > 0 {
 		if err := s.announceForeign(note.Foreign, note.Change); err != nil {
 			return err

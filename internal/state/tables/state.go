@@ -160,7 +160,7 @@ func (s *State) apply(command *logpb.JobsCommand, env jobs.Env) error {
 		}
 		return nil
 	case *logpb.JobsCommand_Note_:
-		return s.takeNote(change.Note)
+		return s.takeNote(change.Note, env)
 	case *logpb.JobsCommand_HashTags_:
 		s.hashTags(change.HashTags)
 		return nil

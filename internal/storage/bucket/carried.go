@@ -11,7 +11,7 @@ import (
 //
 // An original's own key will not do for those. It may stand for several versions, and may be used again, so that a late
 // DELETE would take a live file's object.
-const CarriedPrefix = ownPrefix + "originals/"
+const CarriedPrefix = model.CarriedPrefix
 
 // CarriedKey returns where a mirror stores the object of a file. It differs from the file's key only for an adopted one.
 func CarriedKey(key string) string {

@@ -1,0 +1,84 @@
+package restore_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tidewell-grid/keelson/internal/recovery/copies"
+	"github.com/tidewell-grid/keelson/internal/server/health"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// copyInto saves the copy of a table, with one row.
+func (r ruin) copyInto(t *testing.T, source, into string) {
+	note := &logpb.JobsCommand_Note{TableCopy: &logpb.TableCopy{Into: into, Sources: []string{source}}}
+	r.command(t, &logpb.JobsCommand{Change: &logpb.JobsCommand_Note_{Note: note}})
+	r.Commit([]model.File{r.upload(t, into, at(1))}, nil)
+}
+
+func TestADeleteNamesTheCopiesThatMayHaveItsRows(t *testing.T) {
+	r := newRuin(t)
+	r.save(t, at(1))
+	r.copyInto(t, "wind", "january")
+	r.copyInto(t, "january", "again")
+	r.copyInto(t, "solar", "unrelated")
+	r.copyInto(t, "wind", "dropped")
+	r.drop(t, "dropped")
+	index := r.erase(t, "wind", firstHour)
+	r.copyInto(t, "wind", "afterwards")
+	view := r.backUp(t).View()
+	asked := slices.DeleteFunc(view.Deletes(), func(e *logpb.Erasure) bool { return e.Delete.Index != index })
+	if got := health.DeletionsOf(view, asked, 0, true)[0].Copies; !slices.Equal(got, []string{"january", "again"}) {
+		t.Errorf("it names %v", got)
+	}
+}
+
+func TestACopyRepeatsADeleteFromANamesakeOnlyIfThatMayHaveItsRows(t *testing.T) {
+	for name, c := range map[string]struct {
+		refill  func(ruin)
+		repeats int
+	}{
+		"is written":  {func(r ruin) { r.save(t, at(2)) }, 0},
+		"is a copy":   {func(r ruin) { r.copyInto(t, "wind", "wind") }, 1},
+		"has adopted": {func(r ruin) { r.adopt(t, "first") }, 1},
+	} {
+		r := newRuin(t)
+		r.save(t, at(1))
+		source := r.sourceOf("wind")
+		r.drop(t, "wind")
+		c.refill(r)
+		r.erase(t, "wind", firstHour)
+		if got := must(source.LaterDeletes(r.State.View())); len(got) != c.repeats {
+			t.Errorf("if the namesake %s, it repeats %v", name, got)
+		}
+	}
+}
+
+func TestACopyHasTheHiddenRowsOfAnOrderThatWasUndoneOrIsNamed(t *testing.T) {
+	eachMistake(t, func(t *testing.T, err func(ruin) uint64) {
+		for _, word := range []string{"none", "undone", "named"} {
+			r := newRuin(t)
+			r.save(t, at(1))
+			mistake := err(r.byMistake())
+			backup, want := r.backUp(t), []int64{1}
+			var named []uint64
+			switch word {
+			case "undone":
+				r.undo(t, mistake)
+			case "named":
+				r.finalize(t, mistake)
+				named = []uint64{mistake}
+			default:
+				want = nil
+			}
+			hidden := copies.HiddenIn(backup.View(), []string{"wind"})
+			undone := copies.UndoneAmong([][]byte{hidden[0].Id}, backup.Position().Index, r.State.View())
+			if rest := must(copies.Unhide(backup, hidden, undone, named)); len(rest) > 0 {
+				t.Errorf("%v are left", rest)
+			}
+			r.State = backup
+			r.shows(t, want...)
+		}
+	})
+}
