@@ -180,7 +180,7 @@ groups:
       - alert: KeelsonNeedsAttention
         expr: |
           max by (job, kind) (
-            keelson_problems{kind=~"job_parked|delete_late|collection_late|sweep_held|clock_behind|settings_differ|zone_critical|mixed_table|merges_refused|many_tables|pattern_missed|bucket_fails|bucket_quota|link_down|compactors_lost"}
+            keelson_problems{kind=~"job_parked|delete_late|collection_late|sweep_held|clock_behind|settings_differ|zone_critical|mixed_table|merges_refused|many_tables|pattern_missed|bucket_fails|bucket_quota|link_down|commits_in_doubt|compactors_lost"}
             and on (job, instance) instance:keelson_witness
           ) > 0
         for: 10m

@@ -8,8 +8,9 @@
 
 **Fix.** From level 6, the tombstone of a file that a hold keeps has its size, and the audit compares that with the listing.
 
-**Left open.** Older tombstones have none. Nor do those made in the moment between a backup's state and its hold, or by the sweep after a restore that went back.
+**The second fix.** Older tombstones have none. Nor do those made in the moment between a backup's state and its hold, or by the sweep after a restore that went back.
+For those, the audit reads the last four bytes, and names an object that begins as a Parquet file and does not end as one. Of another format it can tell nothing.
 
-**Cost.** About 6 bytes for each held object.
+**Cost.** About 6 bytes for each held object, and one read for each that has no size.
 
-**Tests.** `TestAnInventoryNamesAHeldObjectThatIsCutShort`. Its form for level 5 is expected to fail.
+**Tests.** `TestAnInventoryNamesAHeldObjectThatIsCutShort`, and its form for level 5.

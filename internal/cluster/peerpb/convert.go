@@ -132,12 +132,15 @@ func NewFaults(f roster.Faults) *Faults {
 	if f == (roster.Faults{}) {
 		return nil
 	}
-	return &Faults{Uploads: f.Uploads, Ledger: f.Ledger, Throttled: f.Throttled, Holdup: clip(f.Holdup, maxHoldupBytes)}
+	return &Faults{Uploads: f.Uploads, Ledger: f.Ledger, Throttled: f.Throttled, Holdup: clip(f.Holdup, maxHoldupBytes), Loss: f.Loss}
 }
 
 // Model is the inverse of NewFaults.
 func (f *Faults) Model() roster.Faults {
-	return roster.Faults{Uploads: f.GetUploads(), Ledger: f.GetLedger(), Throttled: f.GetThrottled(), Holdup: clip(f.GetHoldup(), maxHoldupBytes)}
+	return roster.Faults{
+		Uploads: f.GetUploads(), Ledger: f.GetLedger(), Throttled: f.GetThrottled(),
+		Holdup: clip(f.GetHoldup(), maxHoldupBytes), Loss: clip(f.GetLoss(), maxHoldupBytes),
+	}
 }
 
 // NewIntake returns the wire form of a writer's intake, which is nil for none.

@@ -94,6 +94,8 @@ type Restart struct {
 	voters Configuration
 
 	cleared, trusted, spoiled bool
+	// mayHaveLost is the result of MayHaveLost.
+	mayHaveLost bool
 	// heard is when a majority had answered, or zero, and clearedAt is when the writer was cleared.
 	heard, clearedAt time.Duration
 	floor            model.Position
@@ -196,6 +198,7 @@ func (r *Restart) Review(s Situation, self uint64) (by string, term uint64) {
 			return "", 0
 		}
 		r.cleared, r.clearedAt = true, s.Now
+		r.mayHaveLost = r.spoiled && s.Quorums.Strong(func(id uint64) bool { return id == self || r.discounts(id) })
 		term = r.records.HighestTerm()
 		for _, a := range r.answers {
 			term = max(term, a.Term)

@@ -23,5 +23,9 @@ func (r *Restart) SharesSpoilage() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Keys(r.answers)), r.discounts)
 }
 
+// MayHaveLost reports whether the writer went on though so many logs were spoiled that they may have held every copy of a saved entry.
+// What fewer had saved is in the ledger, which would halt the cluster.
+func (r *Restart) MayHaveLost() bool { return r.mayHaveLost }
+
 // discounts reports whether a peer's log may lack the same saved entries as this writer's.
 func (r *Restart) discounts(id uint64) bool { return r.spoiled && r.answers[id].Spoiled }

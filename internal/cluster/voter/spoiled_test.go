@@ -142,11 +142,9 @@ func TestTheStatusSaysThatEveryCopyOfABatchWasSpoiled(t *testing.T) {
 	if loss == nil {
 		t.Fatal("no change is lost")
 	}
-	var silence error
 	if !strings.Contains(fmt.Sprint(s.Leader().Status()), "spoiled") {
-		silence = fmt.Errorf("the leader's status names no spoiled batch, though %w", loss)
+		t.Errorf("the leader's status names no spoiled batch, though %v", loss)
 	}
-	known.Bug(t, silence)
 }
 
 // The leader's log stays sound, but it returns late and only for moments. The others return in any order, and some lose their power again or the bucket.

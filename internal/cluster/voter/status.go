@@ -18,7 +18,7 @@ func (c *Core) Status() roster.Status {
 		Tolerance: c.quorums.Spare(c.live), Fleet: c.fleet.Reports(), Archive: c.archiveStatus(), Census: c.fleet.Census(),
 		Near: map[uint64]roster.Report{c.Self.ID: {
 			Live: c.live(c.Self.ID), Applied: c.applied.Index, Staleness: c.staleness(), Health: c.Lead.Peak(), Build: c.Build, Settings: c.Settings,
-			Leaving: c.leaving, Faults: c.peers.faults, EpochInDoubt: !c.Epoch.Standing().Confirms(), Zone: c.Zone, Intake: c.Intake,
+			Leaving: c.leaving, Faults: c.faults(), EpochInDoubt: !c.Epoch.Standing().Confirms(), Zone: c.Zone, Intake: c.Intake,
 			Full: c.Full, Uptime: c.awake,
 		}},
 	}
@@ -46,6 +46,14 @@ func (c *Core) Status() roster.Status {
 
 // ReportFaults sets what this writer's status and pulses say of it. No decision rests on that.
 func (c *Core) ReportFaults(f roster.Faults) { c.peers.faults = f }
+
+func (c *Core) faults() roster.Faults {
+	faults := c.peers.faults
+	if c.restart.MayHaveLost() {
+		faults.Loss = "every copy of the log's last batch may have been spoiled"
+	}
+	return faults
+}
 
 func (c *Core) waiting() string {
 	if at := c.roster.Level; at.NeedsConversion() {

@@ -4,7 +4,10 @@ package audit
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
+	"slices"
+	"strings"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -117,7 +120,7 @@ func divide(runtime machine.Runtime, files []model.File, width int, isThere func
 // AbsentHeld returns the files that backups need and whose objects are absent or cut short, with only their keys and sizes. It takes a
 // later view than the inventory's, since a hold may have ended during the listing.
 func (v *Inventory) AbsentHeld(ctx context.Context, store bucket.Store, later *state.View) (files []model.File, _ error) {
-	var doubted []model.File
+	var doubted, unsized []model.File
 	for held := range later.Jobs().Needed(jobs.Clock(later.Clock())) {
 		if !v.Sought(held.Key) {
 			continue
@@ -127,10 +130,33 @@ func (v *Inventory) AbsentHeld(ctx context.Context, store bucket.Store, later *s
 			doubted = append(doubted, file)
 		case uint64(size) < file.Bytes:
 			files = append(files, file)
+		case file.Bytes == 0 && size > 0: // An empty one may be a seal.
+			unsized = append(unsized, file)
 		}
 	}
+	_, cut, err := divide(v.runtime, unsized, recognizeWidth, func(file model.File) (bool, error) { return mayBeWhole(ctx, store, file.Key, v.Size(file.Key)) })
+	if err != nil {
+		return nil, err
+	}
 	_, gone, err := AskForCopies(ctx, v.runtime, store, doubted)
-	return append(files, gone...), err
+	return slices.Concat(files, cut, gone), err
+}
+
+// parquetMagic begins and ends a Parquet file.
+const parquetMagic = "PAR1"
+
+// mayBeWhole is for an object whose right size is not known. It reports false if that begins as a Parquet file, and does not end as one.
+func mayBeWhole(ctx context.Context, store bucket.Store, key string, size int64) (bool, error) {
+	length := min(size, int64(len(parquetMagic)))
+	last, err := store.GetRange(ctx, key, size-length, length)
+	if errors.Is(err, bucket.ErrNotFound) { // It has been collected or replaced since the listing.
+		return true, nil
+	}
+	if err != nil || size > length && string(last) == parquetMagic {
+		return true, err
+	}
+	first, err := store.GetRange(ctx, key, 0, length)
+	return !strings.HasPrefix(parquetMagic, string(first)), err
 }
 
 // SizeFor is the Size of a file's object. A seal in its place shows that it has been deleted.

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery/restore"
 )
 
@@ -20,8 +19,4 @@ func TestNoRollupIsWholeWithoutThePointsOfASegmentThatNoWitnessHasSeen(t *testin
 	r, _ := lostUnwitnessed(t)
 	plan, err := r.planAt(t, "prod", toTheEnd)
 	known.Needs(t, known.TheStoreKeepsItsWord, errorIf(err == nil && r.apply(t, plan, restore.Options{}).isWhole("hours", firstHour), "the window of a lost point is whole"))
-}
-
-func TestAnInventoryNamesAHeldObjectThatIsCutShortAtLevel5(t *testing.T) {
-	known.Bug(t, errorIf(!namesAHeldObjectThatIsCutShort(t, level.Five), "it passes"))
 }

@@ -26,8 +26,27 @@ func TestAnInventoryNamesTheAbsentObjectsOfHeldBackups(t *testing.T) {
 }
 
 func TestAnInventoryNamesAHeldObjectThatIsCutShort(t *testing.T) {
-	if !namesAHeldObjectThatIsCutShort(t, level.Newest) {
-		t.Error("it does not name just that object")
+	r := newRuin(t)
+	cut, whole := r.save(t, at(1)), r.save(t, at(2))
+	r.hold(t, "backup")
+	r.Commit(nil, []model.File{cut, whole})
+	r.overwrite(t, cut.Key, func(body []byte) []byte { return body[:1] })
+	if named := r.absentHeld(t); !slices.Equal(named, []string{cut.Key}) {
+		t.Errorf("it names %q", named)
+	}
+}
+
+// A tombstone of level 5 has no size.
+func TestAnInventoryNamesAHeldObjectThatIsCutShortAtLevel5(t *testing.T) {
+	for body, isCut := range map[string]bool{"P": true, "PAR1": true, "PAR1 rows PAR": true, "PAR1 rows PAR1": false, "another format": false} {
+		r := newRuinAt(t, level.Five)
+		file := r.save(t, at(1))
+		r.hold(t, "backup")
+		r.Commit(nil, []model.File{file})
+		r.overwrite(t, file.Key, func([]byte) []byte { return []byte(body) })
+		if named := r.absentHeld(t); slices.Contains(named, file.Key) != isCut {
+			t.Errorf("of %q it names %q", body, named)
+		}
 	}
 }
 
@@ -51,15 +70,6 @@ func TestASmallerUploadAtAHeldOriginalsKeyIsNoDamage(t *testing.T) {
 	if !named() {
 		t.Error("it is not named, though its version is gone")
 	}
-}
-
-func namesAHeldObjectThatIsCutShort(t *testing.T, of level.Level) bool {
-	r := newRuinAt(t, of)
-	cut, whole := r.save(t, at(1)), r.save(t, at(2))
-	r.hold(t, "backup")
-	r.Commit(nil, []model.File{cut, whole})
-	r.overwrite(t, cut.Key, func(body []byte) []byte { return body[:1] })
-	return slices.Equal(r.absentHeld(t), []string{cut.Key})
 }
 
 func (r ruin) absentHeld(t *testing.T) (keys []string) {

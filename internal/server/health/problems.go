@@ -38,6 +38,7 @@ const (
 	writerDown       = "writer_down"
 	writerStalled    = "writer_stalled"
 	linkDown         = "link_down"
+	commitsInDoubt   = "commits_in_doubt"
 	writersSick      = "writers_sick"
 	zoneCritical     = "zone_critical"
 	noNews           = "no_news"
@@ -72,7 +73,7 @@ const (
 )
 
 var problemKinds = []string{
-	noLeader, noLedger, notReady, stale, writerDown, writerStalled, linkDown, writersSick, zoneCritical, bucketDown, bucketFails, bucketThrottled, bucketQuota, archiveBehind, writesRefused, standbyBehind, readersLost, compactorsLost, mergesBehind, memoryShort, overloaded,
+	noLeader, noLedger, notReady, stale, writerDown, writerStalled, linkDown, commitsInDoubt, writersSick, zoneCritical, bucketDown, bucketFails, bucketThrottled, bucketQuota, archiveBehind, writesRefused, standbyBehind, readersLost, compactorsLost, mergesBehind, memoryShort, overloaded,
 	halted, maintenanceStuck, policyLate, jobParked, deleteLate, collectionLate, sweepHeld, mixedTable, mergesRefused, manyTables, patternMissed, clockBehind, clockWrong, settingsDiffer, badCredentials, unfinished,
 }
 

@@ -169,6 +169,10 @@ func (p *problems) inLiveVoter(m *api.Member, led bool) {
 	if len(m.Report.Unheard) > 0 {
 		p.add(linkDown, "%s does not hear %s, though both are up. Mend the network between them.", m.Name, strings.Join(m.Report.Unheard, ", "))
 	}
+	if m.Report.Loss != "" {
+		p.add(commitsInDoubt, "As %s started, %s, so the last plain commits before that may be lost. "+
+			"`keelson audit` lists their objects as orphaned. Commit those again, and then restart %[1]s to end this notice.", m.Name, m.Report.Loss)
+	}
 	if m.Report.Holdup != "" {
 		p.add(maintenanceStuck, "All maintenance waits, checkpoints included. On %s, %s.", m.Name, m.Report.Holdup)
 	}

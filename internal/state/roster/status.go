@@ -89,6 +89,8 @@ type Faults struct {
 	Throttled bool
 	// Holdup is what has long kept all of a leader's maintenance waiting.
 	Holdup string
+	// Loss says why a saved change may have been lost as the writer started.
+	Loss string
 }
 
 // Build is the program that a member runs. The first release reports none, which leaves it zero.
