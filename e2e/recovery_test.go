@@ -272,7 +272,7 @@ func TestAuditNamesWhatIsWrong(t *testing.T) {
 
 func TestALostFileIsNotDroppedAtTheCostOfAnUndo(t *testing.T) {
 	t.Parallel()
-	c, hour := start(t, local.Config{Writers: 1}), hoursAgo(2)
+	c, hour := start(t, local.Config{Writers: 1, Flags: withUndoWindow}), hoursAgo(2)
 	c.write("wind", readings(hour, 5))
 	c.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m")
 	c.keelson("drop", "wind_1m", "--yes")

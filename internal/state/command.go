@@ -125,6 +125,6 @@ func MayPropose(role model.Role, data []byte) bool {
 		return false
 	}
 	jobs := cmd.GetJobs()
-	return cmd.GetMark() != nil || jobs.GetOrder() != nil ||
+	return cmd.GetMark() != nil || jobs.GetOrder() != nil || jobs.GetNote().GetTableCopy() != nil ||
 		role == model.Compactor && (jobs.GetClaim() != nil || jobs.GetCopy() != nil || jobs.GetEnd() != nil)
 }
