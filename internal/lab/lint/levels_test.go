@@ -28,7 +28,7 @@ var mayCompareLevels = []string{
 	"internal/maintenance/addition.go", "internal/server/admin/patterns.go", "internal/server/admin/policies.go",
 	"internal/maintenance/takeover.go", "internal/maintenance/erasures.go", "internal/maintenance/originals.go",
 	"internal/cluster/voter/time.go", "internal/server/admin/undo.go", "internal/server/admin/impact.go", "internal/server/admin/backup.go",
-	"internal/server/admin/copy.go", "internal/server/admin/lost.go",
+	"internal/server/admin/copy.go",
 	// Where a file or an object is made.
 	"engine/internal/executor/dense.go", "engine/internal/executor/rollup.go",
 	"engine/internal/ingest/flush.go", "engine/internal/ingest/scope_lock.go", "engine/internal/parquetfile/flush.go", "engine/internal/parquetfile/nanoseconds.go",

@@ -141,9 +141,20 @@ func TestTheLossOfAFileEndsNoUndoOfADrop(t *testing.T) {
 	lost := r.save(t, at(1))
 	r.save(t, at(2))
 	mistake := r.byMistake().drop(t, "wind")
-	r.order(t, &logpb.Order{Table: "wind", KeepsUndos: true, Action: &logpb.Order_Lost{Lost: jobs.InputOf(lost)}})
+	r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Lost{Lost: jobs.InputOf(lost)}})
 	r.undo(t, mistake).shows(t, 2)
 	if r.rollUp(t, "hours", firstHour); r.isWhole("hours", firstHour) {
 		t.Error("the undo has forgotten the loss")
+	}
+}
+
+func TestTheVouchAfterARestoreEndsNoUndo(t *testing.T) {
+	r := onlyInARollup(t)
+	backup := r.backUp(t)
+	r.byMistake().drop(t, "hours")
+	r = r.restore(t, from(backup))
+	r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Vouch{Vouch: &logpb.Span{MinTime: hour, MaxTime: r.Now.UnixNano()}}})
+	if r.undo(t, r.report.Deletes[0].RepeatedAt); r.counted("hours") != 1 {
+		t.Errorf("the hour is counted %d times", r.counted("hours"))
 	}
 }

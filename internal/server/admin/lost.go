@@ -7,7 +7,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -41,8 +40,6 @@ func (s Maintenance) DropLostFile(ctx context.Context, req *connect.Request[api.
 			return nil, err
 		}
 	}
-	id, _ := api.ParseID("id", req.Msg.Id) // The order reports a bad one.
-	order.KeepsUndos = view.Level() >= level.Eight && !view.AnsweredBefore(id, view.Roster().Raised)
 	return ordered(s.order(ctx, req.Msg.Id, order))
 }
 
@@ -50,7 +47,7 @@ func (s Maintenance) DropLostFile(ctx context.Context, req *connect.Request[api.
 func checkEndsNoUndo(view *state.View, file model.File) error {
 	work := view.Jobs()
 	for _, order := range work.UndosEndedByLoss(file.Table, file.Span) {
-		if !work.Table(file.Table).HidesAll(&file) && work.Blocker(order, view) == "" {
+		if !work.Table(file.Table).HidesAll(&file) && work.Blocker(order, view, view.Clock().Now) == "" {
 			return model.Refuse(model.Precondition, "the order at index %d could then no longer be undone: first run `keelson undo %[1]d`, or make it final with `keelson job deletes --erase %[1]d`", order.Index)
 		}
 	}

@@ -500,8 +500,6 @@ type Order struct {
 	//	*Order_Finalize
 	//	*Order_Patterns
 	Action isOrder_Action `protobuf_oneof:"action"`
-	// From level 8, with lost: the drop of a table with no rollup can still be undone.
-	KeepsUndos bool `protobuf:"varint,840,opt,name=keeps_undos,json=keepsUndos,proto3" json:"keeps_undos,omitempty"`
 	// Which of the table's rollups to clear, pause or resume. It may be left out if there is one.
 	Into string `protobuf:"bytes,15,opt,name=into,proto3" json:"into,omitempty"`
 	// Set at apply.
@@ -831,13 +829,6 @@ func (x *Order) GetPatterns() *PatternEdits {
 		}
 	}
 	return nil
-}
-
-func (x *Order) GetKeepsUndos() bool {
-	if x != nil {
-		return x.KeepsUndos
-	}
-	return false
 }
 
 func (x *Order) GetInto() string {
@@ -6548,7 +6539,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04Halt\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reasonB\b\n" +
-	"\x06change\"\xcb\f\n" +
+	"\x06change\"\xa9\f\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x1e\n" +
@@ -6585,9 +6576,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x0eremove_standby\x18\xd9\x04 \x01(\tH\x00R\rremoveStandby\x121\n" +
 	"\x06revoke\x18\xea\x03 \x01(\v2\x16.keelson.log.v1.UndoneH\x00R\x06revoke\x12\x1d\n" +
 	"\bfinalize\x18\xeb\x03 \x01(\x04H\x00R\bfinalize\x12;\n" +
-	"\bpatterns\x18\xb4\x06 \x01(\v2\x1c.keelson.log.v1.PatternEditsH\x00R\bpatterns\x12 \n" +
-	"\vkeeps_undos\x18\xc8\x06 \x01(\bR\n" +
-	"keepsUndos\x12\x12\n" +
+	"\bpatterns\x18\xb4\x06 \x01(\v2\x1c.keelson.log.v1.PatternEditsH\x00R\bpatterns\x12\x12\n" +
 	"\x04into\x18\x0f \x01(\tR\x04into\x12\x14\n" +
 	"\x05index\x18\v \x01(\x04R\x05index\x12\x0e\n" +
 	"\x02at\x18\f \x01(\x03R\x02at\x12\x15\n" +

@@ -233,7 +233,7 @@ func (s *State) record(add, remove []model.File, env jobs.Env) {
 		s.noteRemoval(name, files, env)
 		s.tidy(name, env)
 	}
-	s.loseFiles(lost, false, env)
+	s.lose(lost, env)
 }
 
 // thaw opens the frozen windows that a new file reaches. Those that hold rows, which only a cleared

@@ -35,15 +35,14 @@ func (s *State) Repeat(apply func()) {
 }
 
 // planLoss does for one file what a restore does for all whose objects are gone.
-func planLoss(order *logpb.Order, files jobs.Lister) (plan, error) {
-	table, lost := order.Table, order.GetLost()
+func planLoss(table string, lost *logpb.JobResult_Input, files jobs.Lister) (plan, error) {
 	for file := range files.Files(model.Selection{Table: table, Span: model.Span{Min: lost.GetMinTime(), Max: lost.GetMinTime()}}) {
 		if string(file.ID[:]) == string(lost.GetId()) {
 			return plan{apply: func(s *State, env jobs.Env) {
 				env.Lost = true
 				env.Catalog.Swap(nil, []model.File{file})
 				s.changedFiles(nil, []model.File{file}, env)
-				s.loseFiles([]model.File{file}, order.KeepsUndos, env)
+				s.lose([]model.File{file}, env)
 			}}, nil
 		}
 	}
@@ -51,16 +50,14 @@ func planLoss(order *logpb.Order, files jobs.Lister) (plan, error) {
 }
 
 // lose keeps the rollups from shrinking when files have left the catalog with no delete or expiry.
-func (s *State) lose(lost []model.File, env jobs.Env) { s.loseFiles(lost, true, env) }
-
-func (s *State) loseFiles(lost []model.File, keepsUndos bool, env jobs.Env) {
+func (s *State) lose(lost []model.File, env jobs.Env) {
 	if len(lost) == 0 {
 		return
 	}
 	spans, roots := map[string]spans.Timeline{}, map[string]bool{}
 	for i := range lost {
 		if name := lost[i].Table; !s.Table(name).HidesAll(&lost[i]) {
-			s.noteLossInUndos(name, lost[i].Span, keepsUndos, env)
+			s.noteLossInUndos(name, lost[i].Span, env)
 			if !s.trusting && s.Table(name).Rollup == nil {
 				s.markGone(name, lost[i].Span)
 			}
@@ -77,9 +74,9 @@ func (s *State) loseFiles(lost []model.File, keepsUndos bool, env jobs.Env) {
 }
 
 // noteLossInUndos keeps an undo from putting back what a table knew before a loss. One that concerns no rollup only needs
-// to know of it, though an entry from below level 8 ends that too.
-func (s *State) noteLossInUndos(table string, span model.Span, keepsUndos bool, env jobs.Env) {
-	if !keepsUndos || len(s.UndosEndedByLoss(table, span)) > 0 {
+// to know of it.
+func (s *State) noteLossInUndos(table string, span model.Span, env jobs.Env) {
+	if s.asReleased() || len(s.UndosEndedByLoss(table, span)) > 0 {
 		s.obstructMarks(table, span, "the loss of a file", env)
 		return
 	}

@@ -164,7 +164,7 @@ func (v *View) plan(order *logpb.Order, files jobs.Lister, clock jobs.Clock) (pl
 	case *logpb.Order_LeftBehind:
 		return v.planLeft(order.Table, spans.Of(action.LeftBehind))
 	case *logpb.Order_Lost:
-		return planLoss(order, files)
+		return planLoss(order.Table, action.Lost, files)
 	case *logpb.Order_Drop:
 		return v.planDrop(order)
 	case *logpb.Order_TrustCompactors:

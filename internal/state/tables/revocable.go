@@ -125,6 +125,7 @@ func (v *View) describe(order *logpb.Order, reaches []Reach) *logpb.Revocable {
 		record.Kind, marked = kindDrop, []model.Span{model.AllTime()}
 	case order.GetReopen() != nil:
 		record.Kind, marked = kindReopen, []model.Span{spans.Of(order.GetReopen())}
+	case order.GetVouch() != nil && !v.asReleased(): // An undo only puts the doubt back.
 	case order.GetVouch() != nil, order.GetLeftBehind() != nil:
 		marked = []model.Span{spans.Of(cmp.Or(order.GetVouch(), order.GetLeftBehind()))}
 	case policy == jobs.Retention:
