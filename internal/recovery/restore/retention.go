@@ -50,7 +50,7 @@ func (p *aftermath) easedRetentions() (all []past.Eased) {
 // retentionsPutBack returns, as orders, what the later undos have made of the source's changes of a retention.
 func (p *aftermath) retentionsPutBack() (orders []*logpb.Order) {
 	for _, change := range p.source.Jobs().Revocables() {
-		if change.Kind != logpb.Revocable_KIND_RETENTION || !slices.Contains(p.undone, change.Index) {
+		if change.Kind != logpb.Revocable_KIND_RETENTION || change.Undone || !slices.Contains(p.undone, change.Index) {
 			continue
 		}
 		order := &logpb.Order{Table: change.Table, Action: &logpb.Order_Set{Set: change.Policy}}

@@ -86,8 +86,9 @@ func TestTheRetentionThatAnUndoBringsBackIsEased(t *testing.T) {
 	mistake := r.byMistake().drop(t, "wind")
 	between := r.backUp(t)
 	r.undo(t, mistake).retain(t, "wind", 5*hour)
-	if keep := r.restore(t, from(between)).State.View().Jobs().Table("wind").Retention.GetKeep(); keep != 5*hour {
-		t.Errorf("the table keeps %d ns", keep)
+	r = r.restore(t, from(between))
+	if keep := r.State.View().Jobs().Table("wind").Retention.GetKeep(); keep != 5*hour {
+		t.Errorf("the table keeps %d ns after %+v", keep, r.report)
 	}
 }
 
