@@ -16,6 +16,8 @@ const (
 	memoryPatience = 700 * time.Millisecond
 	// What it has not used of that goes back after depositTime, so a client cannot hold memory by announcing a length.
 	depositTime = 100 * time.Millisecond
+	// One that has waited for lackTime lacks memory.
+	lackTime = 50 * time.Millisecond
 )
 
 var errBufferFull = model.Refuse(model.Overloaded, "this writer's buffer of unsaved points is full")
@@ -61,6 +63,12 @@ func (a *account) charge(bytes int64) error {
 	}
 	a.used += bytes
 	return nil
+}
+
+func (a *account) inUse() int64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.used
 }
 
 // endDeposit gives back all that is not in use.

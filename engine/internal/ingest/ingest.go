@@ -12,6 +12,7 @@ import (
 	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/tasks"
 	"github.com/tidewell-grid/keelson/model"
 	"github.com/tidewell-grid/keelson/txn"
 )
@@ -22,13 +23,14 @@ const bodyTimeout = time.Minute
 // Service serves InfluxDB's write endpoints. Its clients never send a request again after a 4xx, so
 // the good lines of one are saved, together, before the others are named.
 type Service struct {
-	catalog  host.Catalog
-	memory   model.Memory
-	room     *room
-	queue    *flushQueue
-	deposits deposits
-	discards discards
-	locks    scopeLocks
+	catalog    host.Catalog
+	memory     model.Memory
+	room       *room
+	queue      *flushQueue
+	deposits   deposits
+	discards   discards
+	locks      scopeLocks
+	stragglers stragglers
 }
 
 // New returns a service that commits to the catalog what it has uploaded.
@@ -57,7 +59,7 @@ func (in *Service) handler(d *dialect) http.HandlerFunc {
 			_, err = txn.StatedDeadline(r.Header)
 		}
 		if err == nil {
-			err = in.write(r, o)
+			err = in.write(w, r, o)
 		}
 		if err != nil {
 			in.discards.finish(r, err) // The deadline bounds this.
@@ -69,7 +71,7 @@ func (in *Service) handler(d *dialect) http.HandlerFunc {
 	}
 }
 
-func (in *Service) write(r *http.Request, o options) (err error) {
+func (in *Service) write(w http.ResponseWriter, r *http.Request, o options) (err error) {
 	if in.catalog.Overloaded() {
 		return model.Refuse(model.Overloaded, "this writer is overloaded")
 	}
@@ -81,9 +83,20 @@ func (in *Service) write(r *http.Request, o options) (err error) {
 		return err
 	}
 	defer func() { in.discharge(admitted, err) }()
+	makeWay := func() { in.stragglers.makeWay(admitted.sender, in.memory.Size()/2) }
+	lack := tasks.After(lackTime, makeWay)
 	held := openAccount(r, admitted.turnsAt(in.memory), &in.deposits)
-	defer held.close()
+	lack.Stop()
+	defer func() {
+		if held.close(); errors.Is(err, errBufferFull) { // It had its deposit, and will be sent again.
+			makeWay()
+		}
+	}()
+	arrived := in.stragglers.watch(admitted.sender, held, func() { _ = http.NewResponseController(w).SetReadDeadline(time.Now()) })
 	body, err := readBody(r, held)
+	if arrived() {
+		return errStraggled
+	}
 	if err != nil {
 		return err
 	}

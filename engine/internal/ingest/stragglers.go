@@ -1,0 +1,77 @@
+package ingest
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+)
+
+// A body straggles once it has been arriving for straggleTime.
+const straggleTime = 500 * time.Millisecond
+
+var errStraggled = errors.New("nothing was written: this sender has many bodies that arrive slowly, and another needed their memory")
+
+// stragglers knows the bodies that are still arriving. Each holds memory for as long as its link stalls, and the room does not
+// count it. They may have all that is idle. But once a write lacks memory, they get half: a writer could otherwise
+// refuse everyone while it has nothing to do. The zero value is ready.
+type stragglers struct {
+	mu sync.Mutex
+	// arriving is in order of age, the oldest first.
+	arriving []*arrival
+}
+
+type arrival struct {
+	from  sender
+	began time.Time
+	held  *account
+	// cut makes the reading of the body fail.
+	cut    func()
+	wasCut bool
+}
+
+// watch follows a body until arrived is called, which reports whether it was cut.
+func (s *stragglers) watch(from sender, held *account, cut func()) (arrived func() (wasCut bool)) {
+	a := &arrival{from: from, began: time.Now(), held: held, cut: cut}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.arriving = append(s.arriving, a)
+	return func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.arriving = slices.DeleteFunc(s.arriving, func(other *arrival) bool { return other == a })
+		return a.wasCut
+	}
+}
+
+// makeWay cuts stragglers until the rest hold at most so many bytes. It takes the youngest of whichever other sender holds the most.
+// Each sender keeps its oldest, so a slow link always gets on.
+func (s *stragglers) makeWay(needy sender, most int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var total int64
+	bodies, bytes := map[sender][]*arrival{}, map[sender]int64{}
+	for _, a := range s.arriving {
+		if !a.wasCut && time.Since(a.began) >= straggleTime {
+			used := a.held.inUse()
+			bodies[a.from], bytes[a.from], total = append(bodies[a.from], a), bytes[a.from]+used, total+used
+		}
+	}
+	for total > most {
+		heaviest := needy
+		for from := range bodies {
+			if from != needy && len(bodies[from]) > 1 && (heaviest == needy || bytes[from] > bytes[heaviest]) {
+				heaviest = from
+			}
+		}
+		if heaviest == needy {
+			return
+		}
+		last := len(bodies[heaviest]) - 1
+		youngest := bodies[heaviest][last]
+		used := youngest.held.inUse()
+		bodies[heaviest], bytes[heaviest], total = bodies[heaviest][:last], bytes[heaviest]-used, total-used
+		youngest.wasCut = true
+		youngest.cut()
+	}
+}
