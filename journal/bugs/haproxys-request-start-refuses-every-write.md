@@ -8,4 +8,4 @@
 
 **Cost.** A proxy that set the old header for Keelson must be given the new one.
 
-**Test.** `TestADeadlineFollowsWhatTheClientOrItsProxySays`.
+**Test.** `TestADeadlineFollowsWhatTheClientOrItsProxySays`, and behind real proxies `TestAnAgentThatKeepsItsConnectionWritesThroughAStockProxy`.
