@@ -495,9 +495,12 @@ type CopyFilesRequest struct {
 	Window *durationpb.Duration `protobuf:"bytes,230,opt,name=window,proto3" json:"window,omitempty"`
 	// If set, the rows of the deletes since the backup are left out.
 	Source *CopySource `protobuf:"bytes,320,opt,name=source,proto3" json:"source,omitempty"`
-	// The ids, in 16 bytes each, of deletes and drops that the backup could undo, and the backup's index.
+	// The ids, in 16 bytes each, of deletes and drops that the backup could undo.
 	HiddenDeletes [][]byte `protobuf:"bytes,321,rep,name=hidden_deletes,json=hiddenDeletes,proto3" json:"hidden_deletes,omitempty"`
-	BackupIndex   uint64   `protobuf:"varint,322,opt,name=backup_index,json=backupIndex,proto3" json:"backup_index,omitempty"`
+	// The backup's index, and the term and the nonce with which its epoch began. One of another history is refused.
+	BackupIndex uint64 `protobuf:"varint,322,opt,name=backup_index,json=backupIndex,proto3" json:"backup_index,omitempty"`
+	BackupTerm  uint64 `protobuf:"varint,324,opt,name=backup_term,json=backupTerm,proto3" json:"backup_term,omitempty"`
+	BackupNonce uint64 `protobuf:"fixed64,325,opt,name=backup_nonce,json=backupNonce,proto3" json:"backup_nonce,omitempty"`
 	// The caller has asked for the rows of a delete, such as one that the backup hid.
 	ShowsDeleted  bool `protobuf:"varint,323,opt,name=shows_deleted,json=showsDeleted,proto3" json:"shows_deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -600,6 +603,20 @@ func (x *CopyFilesRequest) GetHiddenDeletes() [][]byte {
 func (x *CopyFilesRequest) GetBackupIndex() uint64 {
 	if x != nil {
 		return x.BackupIndex
+	}
+	return 0
+}
+
+func (x *CopyFilesRequest) GetBackupTerm() uint64 {
+	if x != nil {
+		return x.BackupTerm
+	}
+	return 0
+}
+
+func (x *CopyFilesRequest) GetBackupNonce() uint64 {
+	if x != nil {
+		return x.BackupNonce
 	}
 	return 0
 }
@@ -1746,7 +1763,7 @@ const file_keelson_v1_recovery_proto_rawDesc = "" +
 	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read\">\n" +
 	"\x14ReleaseBackupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
-	"\x06backup\x18\x02 \x01(\tR\x06backup\"\xb9\x03\n" +
+	"\x06backup\x18\x02 \x01(\tR\x06backup\"\xff\x03\n" +
 	"\x10CopyFilesRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04into\x18\x02 \x01(\tR\x04into\x12\x14\n" +
@@ -1757,7 +1774,10 @@ const file_keelson_v1_recovery_proto_rawDesc = "" +
 	"\x06window\x18\xe6\x01 \x01(\v2\x19.google.protobuf.DurationR\x06window\x12/\n" +
 	"\x06source\x18\xc0\x02 \x01(\v2\x16.keelson.v1.CopySourceR\x06source\x12&\n" +
 	"\x0ehidden_deletes\x18\xc1\x02 \x03(\fR\rhiddenDeletes\x12\"\n" +
-	"\fbackup_index\x18\xc2\x02 \x01(\x04R\vbackupIndex\x12$\n" +
+	"\fbackup_index\x18\xc2\x02 \x01(\x04R\vbackupIndex\x12 \n" +
+	"\vbackup_term\x18\xc4\x02 \x01(\x04R\n" +
+	"backupTerm\x12\"\n" +
+	"\fbackup_nonce\x18\xc5\x02 \x01(\x06R\vbackupNonce\x12$\n" +
 	"\rshows_deleted\x18\xc3\x02 \x01(\bR\fshowsDeleted\"w\n" +
 	"\n" +
 	"CopySource\x12\x14\n" +

@@ -50,6 +50,7 @@ func (c *backupsCopy) Run(ctx context.Context, s *session) error {
 	if err != nil {
 		return err
 	}
+	stored := backup.State.View()
 	source, err := c.sourceIn(ctx, s, backup.State, span)
 	if err != nil {
 		return unchanged(err)
@@ -58,7 +59,8 @@ func (c *backupsCopy) Run(ctx context.Context, s *session) error {
 	var files []copiedFile
 	window := durationpb.New(backup.State.View().Lineage(c.Table).Grain)
 	for batch := range batchesOf(backup.State.View().Files(model.Selection{Table: c.Table, Span: span})) {
-		request := &api.CopyFilesRequest{Id: model.NewID().String(), Into: c.Into, First: total.Files == 0, Files: api.FilesOf(batch), MinTime: from, MaxTime: to, Source: source}
+		request := c.newRequest(stored)
+		request.First, request.Files, request.MinTime, request.MaxTime, request.Source = total.Files == 0, api.FilesOf(batch), from, to, source
 		request.Window, request.ShowsDeleted = window, len(c.Undo) > 0
 		copied, err := s.Recovery.CopyFiles(ctx, connect.NewRequest(request))
 		switch {
@@ -83,6 +85,11 @@ func (c *backupsCopy) Run(ctx context.Context, s *session) error {
 		}
 	}
 	return c.report(s, total)
+}
+
+func (c *backupsCopy) newRequest(backup *state.View) *api.CopyFilesRequest {
+	began := backup.Jobs().FirstIntent()
+	return &api.CopyFilesRequest{Id: model.NewID().String(), Into: c.Into, BackupIndex: backup.Position().Index, BackupTerm: began.GetTerm(), BackupNonce: began.GetNonce()}
 }
 
 func (c *backupsCopy) incomplete(cause error) error {
@@ -142,7 +149,7 @@ func (c *backupsCopy) unhide(ctx context.Context, s *session, backup *state.Stat
 	if len(hidden) == 0 {
 		return c.Undo, nil
 	}
-	request := &api.CopyFilesRequest{Id: model.NewID().String(), Into: c.Into, BackupIndex: backup.Position().Index}
+	request := c.newRequest(backup.View())
 	for _, d := range hidden {
 		request.HiddenDeletes = append(request.HiddenDeletes, d.Id)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/recovery/past"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/erasures"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -57,6 +58,16 @@ func CheckRemade(backup *state.View, table string, span model.Span, undo []uint6
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(undo), func(index uint64) bool { return slices.Contains(unremade, index) }), nil
+}
+
+// CheckHistory refuses a backup of a second cluster on a copy, whose indexes do not show which deletes are later. It takes the
+// backup's index and first intent.
+func CheckHistory(index uint64, began *logpb.LastIntent, now *state.View) error {
+	own := now.Jobs().FirstIntent()
+	if index > now.Position().Index || own != nil && began.GetTerm() == own.Term && began.GetNonce() != own.Nonce {
+		return model.Refuse(model.Precondition, "%v", past.ErrOtherHistory)
+	}
+	return nil
 }
 
 // LaterDeletes returns those that a copy must repeat, or erased rows would return. A drop is not among them: to ask

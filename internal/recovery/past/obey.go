@@ -8,6 +8,9 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
+// Restorer is the name under which a restore gives its own orders.
+const Restorer = "restore"
+
 // Obey applies orders to a state that no log leads on from, each at the next index.
 func Obey(s *state.State, orders ...*logpb.Order) error {
 	for _, order := range orders {
@@ -28,7 +31,7 @@ func Obey(s *state.State, orders ...*logpb.Order) error {
 func Undo(s *state.State, index uint64, mayGo func(*logpb.Revocable) bool) (undone []uint64, err error) {
 	s.Repeat(func() {
 		for _, indexes := range [][]uint64{{index}, withObstacles(s.View(), index, mayGo)} {
-			if err = Obey(s, &logpb.Order{By: "restore", Action: &logpb.Order_Revoke{Revoke: &logpb.Undone{Indexes: indexes}}}); err == nil {
+			if err = Obey(s, &logpb.Order{By: Restorer, Action: &logpb.Order_Revoke{Revoke: &logpb.Undone{Indexes: indexes}}}); err == nil {
 				undone = indexes
 				return
 			}

@@ -65,7 +65,7 @@ func markDoubts(r *past.Report, s *state.State) {
 }
 
 func ownOrder(order *logpb.Order) *logpb.Order {
-	order.By = "restore"
+	order.By = past.Restorer
 	return order
 }
 

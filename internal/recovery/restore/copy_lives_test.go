@@ -82,3 +82,15 @@ func TestACopyHasTheHiddenRowsOfAnOrderThatWasUndoneOrIsNamed(t *testing.T) {
 		}
 	})
 }
+
+func TestACopyRefusesTheBackupOfASecondCluster(t *testing.T) {
+	r := newRuin(t)
+	r.checkpoint(t)
+	own, drill := r.backUp(t).View(), r.onACopy(t).restore(t, toTheEnd).backUp(t).View()
+	for range 2 { // After the restore, both have an epoch 2.
+		check(t, copies.CheckHistory(own.Position().Index, own.Jobs().FirstIntent(), r.State.View()))
+		expectRefusal(t, copies.CheckHistory(drill.Position().Index, drill.Jobs().FirstIntent(), r.State.View()), "another history")
+		r = r.restore(t, toTheEnd)
+		r.Pass(0)
+	}
+}

@@ -2,11 +2,13 @@ package restore
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery/past"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -42,6 +44,26 @@ func (p *aftermath) easedRetentions() (all []past.Eased) {
 		}
 		if eased.Cleared || eased.Keep > 0 || eased.Paused {
 			all = append(all, eased)
+		}
+	}
+	return append(all, p.exemptions()...)
+}
+
+// exemptions returns a retention for each later table or pattern that kept more than the source's pattern would give it.
+func (p *aftermath) exemptions() (all []past.Eased) {
+	source, clock := p.source.Jobs(), jobs.Clock(p.source.Clock())
+	for _, table := range p.latest.Jobs().SortedTables() {
+		if table.Rollup != nil || source.Table(table.Name).Retention != nil {
+			continue
+		}
+		cutoff := source.Policy(table.Name, p.source, clock).Cutoff
+		if cutoff == math.MinInt64 {
+			continue
+		}
+		inherited, kept := clock.Now-cutoff, table.Retention
+		isInUse := kept != nil || len(table.Targets) > 0 || p.latest.Jobs().ShowsAny(p.latest, []string{table.Name}, model.AllTime())
+		if paused := kept == nil || kept.Paused; isInUse && (paused || kept.Keep > inherited) {
+			all = append(all, past.Eased{Table: table.Name, Keep: time.Duration(max(inherited, kept.GetKeep())), Paused: paused})
 		}
 	}
 	return all
@@ -137,11 +159,16 @@ func (s repeater) ease(all []past.Eased) error {
 		}
 		if eased.Keep > 0 {
 			longer := &logpb.Policy{Kind: jobs.Retention, Keep: int64(eased.Keep)}
+			view := s.View()
+			longer.Pattern, _ = view.Jobs().MeansPattern(eased.Table, longer, view)
 			orders = append(orders, ownOrder(&logpb.Order{Table: eased.Table, Action: &logpb.Order_Set{Set: longer}}))
 		}
 		if eased.Paused {
 			orders = append(orders, ownOrder(&logpb.Order{Table: eased.Table, Action: &logpb.Order_Pause{Pause: jobs.Retention}}))
 		}
+	}
+	for _, order := range orders { // A final one would end the window of each earlier change, and destroy the rows that those hide.
+		order.Revocable = s.Level() >= level.Seven && len(s.View().Jobs().Revocables()) > 0
 	}
 	return s.obey(orders...)
 }

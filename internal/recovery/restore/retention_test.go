@@ -8,6 +8,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 func TestARestoredRetentionTakesNoRowThatTheLostHistoryKept(t *testing.T) {
@@ -121,6 +122,36 @@ func TestARetentionStaysAsLongAsItWasAroundAnUndo(t *testing.T) {
 		r.checkpoint(t)
 		if got := r.restore(t, from(history(r))).State.View().Jobs().Table("wind").Retention; got.GetKeep() != 3*hour {
 			t.Errorf("if %s, the retention is %v", name, got)
+		}
+	}
+}
+
+func TestEasingARetentionMakesNoEarlierChangeFinal(t *testing.T) {
+	r := newRuin(t)
+	r.save(t, model.Span{Min: 1, Max: 2})
+	r.checkpoint(t)
+	mistake := r.veil(t, "wind")
+	backup := r.backUp(t)
+	r.byMistake().retain(t, "wind", 2*hour)
+	r = r.restore(t, from(backup))
+	r.undo(t, mistake, r.State.View().Jobs().Table("wind").Retention.GetIndex()).shows(t, 1, 2)
+}
+
+func TestGoingBackGivesNoLaterTableToAPatternThatKeepsLess(t *testing.T) {
+	r := newRuin(t)
+	setPattern := func(name string, keep int64) {
+		r.order(t, &logpb.Order{Table: name, Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Retention, Keep: keep, Pattern: true}}})
+	}
+	setPattern("*", hour)
+	r.checkpoint(t)
+	backup := r.backUp(t)
+	r.retain(t, "ledger", 9*hour)
+	r.retain(t, "scratch", hour/2)
+	setPattern("audit*", 5*hour)
+	view := r.restore(t, from(backup)).State.View()
+	for table, keep := range map[string]int64{"ledger": 9 * hour, "audit_log": 5 * hour, "scratch": hour, "other": hour} {
+		if got := view.Clock().Now - view.Jobs().Policy(table, view, jobs.Clock(view.Clock())).Cutoff; got != keep {
+			t.Errorf("%s keeps %v", table, time.Duration(got))
 		}
 	}
 }

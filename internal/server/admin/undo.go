@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/recovery/past"
 	"github.com/tidewell-grid/keelson/internal/server/access"
 	"github.com/tidewell-grid/keelson/internal/server/health"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -31,12 +32,36 @@ func (s Maintenance) Undo(ctx context.Context, req *connect.Request[api.UndoRequ
 		return nil, err
 	}
 	res := &api.UndoResponse{Orders: ordersAt(ctx, view, indexes)}
+	if res.Index = undoneByRestore(view, indexes); res.Index != 0 {
+		return respond(res, nil)
+	}
 	res.Tables, err = s.rehearseUndo(ctx, view, indexes, req.Msg.DryRun)
 	if req.Msg.DryRun {
 		return respond(res, err)
 	}
 	res.Index, err = s.order(ctx, req.Msg.Id, order) // The log judges it, and has the first answer to a retry. A failed rehearsal costs only the report.
 	return respond(res, err)
+}
+
+// undoneByRestore returns the index at which a restore has undone the last of some orders, or zero unless it has undone all. An
+// operator who asks for that undo has what they want.
+func undoneByRestore(view *state.View, indexes []uint64) (last uint64) {
+	undoneAt := map[uint64]uint64{}
+	for order := range view.Jobs().Orders() {
+		if order.By != past.Restorer {
+			continue
+		}
+		for _, index := range order.GetUndo().GetLeftOut() {
+			undoneAt[index] = order.Index
+		}
+	}
+	for _, index := range indexes {
+		if undoneAt[index] == 0 {
+			return 0
+		}
+		last = max(last, undoneAt[index])
+	}
+	return last
 }
 
 // Erase implements api.MaintenanceServiceHandler.
