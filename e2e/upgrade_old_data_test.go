@@ -243,7 +243,7 @@ func TestAnOldMeanIsRefusedUntilTheVouchThatTheFinishPrints(t *testing.T) {
 	printed := o.finish().expect(t, 0, atNewest, "keelson policy vouch wind --from").out
 	for _, table := range []string{"wind", "wind_1m"} {
 		o.influxSays("SELECT mean(kw) FROM "+table, "keelson policy vouch")
-		o.influxSays("SELECT max(kw) FROM "+table, ",10]")
+		o.influxSays("SELECT count(kw), max(kw) FROM "+table, ",10]")
 	}
 	_, command, _ := strings.Cut(printed, "  keelson ")
 	o.keelson(strings.Fields(command)...)
