@@ -20,6 +20,8 @@ type extreme struct{ function, field string }
 const (
 	// zoomRows bounds the rows of each aggregate of a search, well within the planner's limit.
 	zoomRows = 100_000
+	// Even a search in two steps may give each group five rows, so it takes only mostSearched at once.
+	mostSearched = zoomRows / 3
 	// A search goes by single instants once its groups have only so many points each.
 	fewPoints = 256
 	// A search for up to fewGroups follows few of its steps, so it can afford fewGroupsSteps of them.
@@ -72,32 +74,41 @@ type zoom struct {
 	grains []time.Duration
 }
 
-// lead is a span in which some members first reach their extremes, and have so many points.
+// lead is a span in which some members first reach their extremes, and have so many points each.
 type lead struct {
 	span    model.Span
 	members []*member
-	points  uint64
+	points  []uint64
 }
 
 func (l *lead) add(m *member, row *query.Row) {
-	l.members, l.points = append(l.members, m), l.points+row.Count
+	l.members, l.points = append(l.members, m), append(l.points, row.Count)
 }
 
 // width returns how wide the lead's steps should be. Cutting it into n leaves each with an nth of the members for an
 // nth of the time, and costs n further searches, so n is no larger than brings their points down to a few.
 func (l *lead) width() time.Duration {
-	few := float64(min(zoomRows, fewPoints*len(l.members)))
-	if float64(l.points) <= few {
+	few, all := float64(min(zoomRows, fewPoints*len(l.members))), 0.0
+	for _, count := range l.points {
+		all += float64(count)
+	}
+	if all <= few {
 		return 1
 	}
 	steps := float64(fewGroupsSteps)
 	if len(l.members) > fewGroups { // Rounding the width to a grain may double the steps.
-		steps = max(2, min(math.Sqrt(float64(l.points)/few), zoomRows/2/float64(len(l.members))))
+		steps = max(2, min(math.Sqrt(all/few), zoomRows/2/float64(len(l.members))))
 	}
 	return max(1, time.Duration(min(float64(uint64(l.span.Max-l.span.Min))/steps, float64(maxStep))))
 }
 
 func (z zoom) search(ctx context.Context, l lead) error {
+	if half := len(l.members) / 2; len(l.members) > mostSearched {
+		if err := z.search(ctx, lead{l.span, l.members[:half], l.points[:half]}); err != nil {
+			return err
+		}
+		return z.search(ctx, lead{l.span, l.members[half:], l.points[half:]})
+	}
 	leads, err := z.narrow(ctx, l)
 	for _, next := range leads {
 		if err == nil {

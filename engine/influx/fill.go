@@ -42,8 +42,14 @@ func (e *evaluation) filled(from stream, c *influxql.Call, inputs []*input, span
 			}
 			f.last = s
 		}
-		if f.last.Kind == 0 && fillsAnyway {
+		switch {
+		case f.last.Kind != 0 && !e.ascending && e.column.sure.Holds(f.last.Time): // The earliest value has come last.
+			_ = e.meter.fail(e.presence.note(e.plan, e.group.members[0], c, f.last.Time)) // The meter keeps it.
+		case f.last.Kind != 0 || !fillsAnyway:
+		case e.ascending:
 			f.moveTo(span.Min)
+		default:
+			f.moveTo(span.Max)
 		}
 		if f.open && (e.ascending || hasStart) {
 			f.fillUntil(sample{})

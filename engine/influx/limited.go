@@ -31,13 +31,11 @@ func (s *selection) readLimited(ctx context.Context, r *read, selector query.Sel
 	}
 	members, rows := map[points.Series]*member{}, map[string]int{}
 	expired := s.snapshot.State().Coverage(r.table, selector.Span).Expired
-	for _, span := range partedAfter(expired, widening(selector.Span, extent, in.ascending), in.ascending) {
-		if len(lacking) == 0 {
-			break
-		}
+	for left := partedAfter(expired, widening(selector.Span, extent, in.ascending), in.ascending); len(left) > 0 && len(lacking) > 0; {
 		slice := r.narrowed(selector, maps.Clone(lacking))
-		slice.Span = span
-		found, err := s.snapshot.Points(ctx, slice)
+		slice.Span = left[0]
+		found, rest, err := s.readSlice(ctx, slice, in.ascending)
+		left = append(rest, left[1:]...)
 		if model.ReasonOf(err) == query.Expired { // The refusal of the whole range says where its points begin.
 			return cmp.Or(s.snapshot.CheckUnexpired(ctx, selector), err)
 		}
@@ -66,6 +64,21 @@ func (s *selection) readLimited(ctx context.Context, r *read, selector query.Sel
 		}
 	}
 	return nil
+}
+
+// readSlice returns the points of a slice, or narrower slices if it has too many. One stray point far from the others makes
+// the slices grow through the gap, so that the next may hold all of the table.
+func (s *selection) readSlice(ctx context.Context, slice query.Selector, ascending bool) (found []query.SeriesPoints, narrower []model.Span, _ error) {
+	found, _, err := s.snapshot.PointsOfPart(ctx, slice, true)
+	if !query.IsTooLarge(err) {
+		return found, nil, err
+	}
+	extent, err := s.extent(ctx, slice.Table, slice.Span)
+	if narrower = widening(slice.Span, extent, ascending); err != nil || len(narrower) > 1 {
+		return nil, narrower, err
+	}
+	found, err = s.snapshot.Points(ctx, slice)
+	return found, nil, err
 }
 
 // extend adds points that are all later than the member's, or else all earlier. It takes them over, since they were charged once.

@@ -15,12 +15,12 @@ import (
 // read, computed and sent. That needs rows that do not depend on each other.
 
 // isDivisible reports whether a plan's rows are those of its parts.
-func (p *plan) isDivisible(ascending bool) bool {
+func (p *plan) isDivisible() bool {
 	testsRows := slices.ContainsFunc(p.sources, func(from *source) bool { return len(from.filter.fields) > 0 })
 	if p.nested || testsRows || p.rows != (page{}) || p.series != (page{}) {
 		return false
 	}
-	return p.hasRowsOfTheirOwnTime() && (ascending || len(p.calls) == 0)
+	return p.hasRowsOfTheirOwnTime()
 }
 
 // needsRegrouping reports whether the parts of a plan would give its series in turns, though the answer cannot have them so.
@@ -43,7 +43,7 @@ func (s *selection) answerInParts(ctx context.Context, whole *plan, l layout) er
 	if err := s.findCut(ctx, whole); err != nil {
 		return err
 	}
-	if !whole.isDivisible(s.ascending) {
+	if !whole.isDivisible() {
 		return s.giveUniformly(whole, l, whole.names, func(out rowSink) error {
 			_, err := s.eachShare(ctx, whole, part{span: model.AllTime()}, func(p *plan) error { return s.giveRows(p, out) })
 			return query.WithoutFinal(err)
@@ -111,7 +111,7 @@ func (s *selection) findCut(ctx context.Context, whole *plan) error {
 	if s.cut != nil || !slices.ContainsFunc(whole.reads, func(r *read) bool { return r.inputs[0].aggregated }) {
 		return nil
 	}
-	for _, span := range whole.cutSpans(s.ascending) {
+	for _, span := range whole.cutSpans() {
 		if _, err := s.eachShare(ctx, whole, part{span: span}, func(*plan) error { return nil }); err != nil {
 			return query.WithoutFinal(err)
 		}
@@ -120,8 +120,8 @@ func (s *selection) findCut(ctx context.Context, whole *plan) error {
 }
 
 // cutSpans returns what must be read of a plan to meet the windows that its range cuts.
-func (p *plan) cutSpans(ascending bool) (spans []model.Span) {
-	if !p.isDivisible(ascending) {
+func (p *plan) cutSpans() (spans []model.Span) {
+	if !p.isDivisible() {
 		return []model.Span{model.AllTime()}
 	}
 	for _, end := range []int64{p.own.span.Min, p.own.span.Max} {

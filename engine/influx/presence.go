@@ -29,7 +29,7 @@ type seriesKey struct {
 type presentSeries struct {
 	// read is the position of one of its reads.
 	read int
-	// firsts has the time of each call's first value.
+	// firsts has the time of each call's earliest value.
 	firsts map[*influxql.Call]int64
 }
 
@@ -62,10 +62,11 @@ func (p *presence) note(part *plan, m *member, c *influxql.Call, at int64) error
 		series = &presentSeries{read: slices.Index(part.reads, m.read), firsts: map[*influxql.Call]int64{}}
 		p.series[key], bytes = series, seriesBytes+len(key.tags)
 	}
-	if _, known := series.firsts[c]; !known {
-		series.firsts[c] = at
-		bytes += valueBytes
+	first, known := series.firsts[c]
+	if !known {
+		first, bytes = at, bytes+valueBytes
 	}
+	series.firsts[c] = min(first, at)
 	if bytes > 0 && !p.held.Grow(int64(bytes)) {
 		return errNoMemory
 	}

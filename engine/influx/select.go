@@ -74,7 +74,7 @@ func mayNameSeveral(sources influxql.Sources) bool {
 
 // answer reads a plan at once if it can, and otherwise in parts.
 func (s *selection) answer(ctx context.Context, p *plan, l layout) error {
-	divisible := p.isDivisible(s.ascending)
+	divisible := p.isDivisible()
 	s.divisible = divisible && !s.needsRegrouping(p)
 	release := sync.OnceFunc(s.scratch())
 	defer release()

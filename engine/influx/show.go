@@ -22,27 +22,26 @@ func paged[T any](all []T, p page) []T {
 	return all[:min(cmp.Or(p.limit, len(all)), len(all))]
 }
 
-// nameRows is a set of rows of one or two strings.
-type nameRows map[[2]string]bool
-
 // describeNames announces rows of strings.
 func (s *session) describeNames(namesTables bool, columns ...string) error {
 	return s.out.describe(layout{columns: columns, kinds: slices.Repeat([]points.Kind{points.Text}, len(columns)), namesTables: namesTables})
 }
 
 // showOne gives an answer that is one series of one column.
-func (s *session) showOne(name, column string, rows nameRows, p page) error {
+func (s *session) showOne(name, column string, rows *nameRows) error {
 	if err := s.describeNames(false, column); err != nil {
 		return err
 	}
-	return s.show(name, 1, rows, p)
+	return s.show(name, 1, rows)
 }
 
 // show adds a page of rows as a series, in order, unless it is empty.
-func (s *session) show(name string, columns int, rows nameRows, p page) error {
-	sorted := slices.SortedFunc(maps.Keys(rows), func(a, b [2]string) int { return slices.Compare(a[:], b[:]) })
+func (s *session) show(name string, columns int, rows *nameRows) error {
+	if rows.err != nil {
+		return rows.err
+	}
 	values := []points.Point{{Kind: points.Text}, {Kind: points.Text}}
-	for i, row := range paged(sorted, p) {
+	for i, row := range paged(rows.sorted(), rows.page) {
 		if i == 0 {
 			s.out.beginSeries(seriesHead{name: name})
 		}
@@ -60,17 +59,17 @@ func (s *session) showDatabases(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	rows := nameRows{}
+	rows := s.newRows(page{})
 	for _, table := range tables {
-		rows[[2]string{cmp.Or(s.placeOf(table, s.database).database, defaultDatabase)}] = true
+		rows.add(nameRow{cmp.Or(s.placeOf(table, s.database).database, defaultDatabase)})
 	}
-	if s.database != "" || len(rows) == 0 {
-		rows[[2]string{cmp.Or(s.database, defaultDatabase)}] = true
+	if s.database != "" || len(tables) == 0 {
+		rows.add(nameRow{cmp.Or(s.database, defaultDatabase)})
 	}
 	for _, name := range s.created.all(ctx) {
-		rows[[2]string{name}] = true
+		rows.add(nameRow{name})
 	}
-	return s.showOne("databases", "name", rows, page{})
+	return s.showOne("databases", "name", rows)
 }
 
 // showRetentionPolicies gives each an endless duration, since here a retention belongs to a table.
@@ -114,22 +113,22 @@ func (s *session) showMeasurements(ctx context.Context, statement *influxql.Show
 	if err := s.checkOnlyTags(ctx, tables, statement.Condition); err != nil {
 		return err
 	}
-	rows := nameRows{}
+	rows := s.newRows(page{statement.Limit, statement.Offset})
 	for _, table := range tables {
 		if m, ok := statement.Source.(*influxql.Measurement); ok && m.Name != table && (m.Regex == nil || !matcher{ctx}.matches(m.Regex.Val, table)) {
 			continue
 		}
 		if statement.Condition == nil {
-			rows[[2]string{table}] = true
-		} else if err := s.listSeries(ctx, table, statement.Condition, rows, func(points.Series) { rows[[2]string{table}] = true }); err != nil {
+			rows.add(nameRow{table})
+		} else if err := s.listSeries(ctx, table, statement.Condition, rows, func(points.Series) { rows.add(nameRow{table}) }); err != nil {
 			return err
 		}
 	}
-	return s.showOne("measurements", "name", rows, page{statement.Limit, statement.Offset})
+	return s.showOne("measurements", "name", rows)
 }
 
 // showEach adds a series for each table of a statement.
-func (s *session) showEach(ctx context.Context, sources influxql.Sources, database string, where influxql.Expr, columns []string, p page, fill func(table string, rows nameRows) error) error {
+func (s *session) showEach(ctx context.Context, sources influxql.Sources, database string, where influxql.Expr, columns []string, p page, fill func(table string, rows *nameRows) error) error {
 	tables, err := s.tablesToTest(ctx, sources, database, where)
 	if err != nil {
 		return err
@@ -138,11 +137,11 @@ func (s *session) showEach(ctx context.Context, sources influxql.Sources, databa
 		return err
 	}
 	for _, table := range tables {
-		rows := nameRows{}
-		if err := fill(table, rows); err != nil {
-			return err
+		rows, release := s.newRows(p), s.snapshot.Mark()
+		if err = fill(table, rows); err == nil {
+			err = s.show(table, len(columns), rows)
 		}
-		if err := s.show(table, len(columns), rows, p); err != nil {
+		if release(); err != nil {
 			return err
 		}
 	}
@@ -152,12 +151,12 @@ func (s *session) showEach(ctx context.Context, sources influxql.Sources, databa
 // showFieldKeys lists a field once for each type that it has had, as InfluxDB does when its shards differ.
 func (s *session) showFieldKeys(ctx context.Context, statement *influxql.ShowFieldKeysStatement) error {
 	p := page{statement.Limit, statement.Offset}
-	return s.showEach(ctx, statement.Sources, statement.Database, nil, []string{"fieldKey", "fieldType"}, p, func(table string, rows nameRows) error {
+	return s.showEach(ctx, statement.Sources, statement.Database, nil, []string{"fieldKey", "fieldType"}, p, func(table string, rows *nameRows) error {
 		schema, err := s.names.Schema(ctx, s.snapshot, table, model.AllTime())
 		for name, kinds := range schema {
 			for kind := points.Float; kind <= points.Text; kind++ {
 				if kinds.Has(kind) {
-					rows[[2]string{name, dataTypes[kind].String()}] = true
+					rows.add(nameRow{name, dataTypes[kind].String()})
 				}
 			}
 		}
@@ -167,14 +166,14 @@ func (s *session) showFieldKeys(ctx context.Context, statement *influxql.ShowFie
 
 func (s *session) showTagKeys(ctx context.Context, statement *influxql.ShowTagKeysStatement) error {
 	p, wanted := page{statement.Limit, statement.Offset}, keyFilter(ctx, statement.TagKeyOp, statement.TagKeyExpr)
-	return s.showEach(ctx, statement.Sources, statement.Database, statement.Condition, []string{"tagKey"}, p, func(table string, rows nameRows) error {
+	return s.showEach(ctx, statement.Sources, statement.Database, statement.Condition, []string{"tagKey"}, p, func(table string, rows *nameRows) error {
 		if statement.Condition != nil {
-			return s.listSeries(ctx, table, statement.Condition, rows, eachTag(wanted, func(key, _ string) { rows[[2]string{key}] = true }))
+			return s.listSeries(ctx, table, statement.Condition, rows, eachTag(wanted, func(key, _ string) { rows.add(nameRow{key}) }))
 		}
 		schema, err := s.names.Schema(ctx, s.snapshot, table, model.AllTime())
 		for name, kinds := range schema {
 			if kinds.HasTag() && wanted(name) {
-				rows[[2]string{name}] = true
+				rows.add(nameRow{name})
 			}
 		}
 		return err
@@ -183,8 +182,8 @@ func (s *session) showTagKeys(ctx context.Context, statement *influxql.ShowTagKe
 
 func (s *session) showTagValues(ctx context.Context, statement *influxql.ShowTagValuesStatement) error {
 	p, wanted := page{statement.Limit, statement.Offset}, keyFilter(ctx, statement.Op, statement.TagKeyExpr)
-	return s.showEach(ctx, statement.Sources, statement.Database, statement.Condition, []string{"key", "value"}, p, func(table string, rows nameRows) error {
-		return s.listSeries(ctx, table, statement.Condition, rows, eachTag(wanted, func(key, value string) { rows[[2]string{key, value}] = true }))
+	return s.showEach(ctx, statement.Sources, statement.Database, statement.Condition, []string{"key", "value"}, p, func(table string, rows *nameRows) error {
+		return s.listSeries(ctx, table, statement.Condition, rows, eachTag(wanted, func(key, value string) { rows.add(nameRow{key, value}) }))
 	})
 }
 
@@ -193,16 +192,16 @@ func (s *session) showSeries(ctx context.Context, statement *influxql.ShowSeries
 	if err != nil {
 		return err
 	}
-	rows := nameRows{}
+	rows := s.newRows(page{statement.Limit, statement.Offset})
 	for _, table := range tables {
 		add := func(series points.Series) {
-			rows[[2]string{string(models.MakeKey([]byte(table), models.NewTags(maps.Collect(series.Tags()))))}] = true
+			rows.add(nameRow{string(models.MakeKey([]byte(table), models.NewTags(maps.Collect(series.Tags()))))})
 		}
 		if err := s.listSeries(ctx, table, statement.Condition, rows, add); err != nil {
 			return err
 		}
 	}
-	return s.showOne("", "key", rows, page{statement.Limit, statement.Offset})
+	return s.showOne("", "key", rows)
 }
 
 // keyFilter returns the test of a WITH KEY clause, which may be absent.
@@ -231,7 +230,7 @@ func eachTag(wanted func(key string) bool, visit func(key, value string)) func(p
 
 // listSeries has a function add the rows of each series that passes a condition on tags and time. It refuses
 // if a series that only may have a point in that time would add a row of its own.
-func (s *session) listSeries(ctx context.Context, table string, where influxql.Expr, rows nameRows, add func(points.Series)) error {
+func (s *session) listSeries(ctx context.Context, table string, where influxql.Expr, rows *nameRows, add func(points.Series)) error {
 	expr, span, err := splitCondition(where, &influxql.NowValuer{Now: s.now})
 	if err != nil {
 		return invalid(err)
@@ -247,13 +246,14 @@ func (s *session) listSeries(ctx context.Context, table string, where influxql.E
 	defer release()
 	c := newCondition(table, withAbsentTagsUnequal(expr))
 	addAll := func(all []points.Series) (grew bool) {
-		before := len(rows)
+		rows.trim() // A row behind the page is no news.
+		before := rows.added
 		for _, series := range all {
-			if ctx.Err() == nil && c.admits(ctx, series) {
+			if ctx.Err() == nil && rows.err == nil && c.admits(ctx, series) {
 				add(series)
 			}
 		}
-		return len(rows) > before
+		return rows.added > before
 	}
 	addAll(found.Sure)
 	for _, doubt := range found.Doubts {

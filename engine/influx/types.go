@@ -148,11 +148,11 @@ func (p *plan) settleTypes() error {
 }
 
 // widenFound adds a name's declared type where the values that were found may mislead. The planner gives only one value of
-// a step, so its booleans may have been among numbers.
+// a step, so its booleans may have been among numbers. And one part of an answer may find only the strings of such a field.
 func (r *read) widenFound() {
 	for name, kinds := range r.found {
 		found, declared := widest(kinds), widest(r.declared[name])
-		if found == influxql.Boolean && isNumber(declared) {
+		if (found == influxql.Boolean || found == influxql.String) && isNumber(declared) {
 			r.found[name] |= kindsOf(declared)
 		}
 	}
