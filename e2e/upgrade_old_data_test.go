@@ -240,6 +240,7 @@ func TestARepeatedFinishPrintsTheVouchesThatAreLeft(t *testing.T) {
 
 func TestAnOldMeanIsRefusedUntilTheVouchThatTheFinishPrints(t *testing.T) {
 	o := withOldMeans(t)
+	o.influxSays("SELECT mean(kw) FROM wind", "once the upgrade is finished")
 	printed := o.finish().expect(t, 0, atNewest, "keelson policy vouch wind --from").out
 	for _, table := range []string{"wind", "wind_1m"} {
 		o.influxSays("SELECT mean(kw) FROM "+table, "keelson policy vouch")

@@ -41,5 +41,5 @@ The catalog says which files can be unsound: an original's meta shows that it wa
 
 ## What is left
 
-- All of this takes effect at the finish. Until then a wrong footer, an old mean and a forgotten order give the answers of the last release.
+- All of this but the refusal of [an old mean](bugs/old-data-before-and-after-the-finish.md) takes effect at the finish. Until then a wrong footer and a forgotten order give the answers of the last release.
 - The largest run had 4,000 small files of level 2, which all needed a rewrite, and overlapped in fours. It took 37 s on 4 cores with a local bucket. Millions were not tried, and one writer does all of the work.

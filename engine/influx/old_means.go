@@ -17,7 +17,7 @@ func (s *selection) checkOldMeans(r *read) error {
 			for _, row := range m.rows.Of(in.field.Val) {
 				if row.MayCountTexts() {
 					return model.Refuse(query.Inexact, "the row at %s counts windows from before an upgrade, which did not record how many of their points are strings: "+
-						"if no field had both strings and numbers then, say so with `keelson policy vouch` for the raw table", points.FormatTime(row.Start))
+						"if no field had both strings and numbers then, say so with `keelson policy vouch` for the raw table, once the upgrade is finished", points.FormatTime(row.Start))
 				}
 			}
 		}

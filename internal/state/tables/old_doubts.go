@@ -122,8 +122,8 @@ func (s *State) vouchForTexts(table string, span model.Span) {
 // textsUnknownIn reports whether a table may answer for a span from windows that have counted strings as zeros. Those may
 // be its own, those that it was made from, or those of a rollup that stands in for it.
 func (v *View) textsUnknownIn(table string, span model.Span) bool {
-	if v.textsUnknownUntil == 0 {
-		return false
+	if v.textsUnknownUntil == 0 { // Until the raise has marked such windows, any that is old enough may be one.
+		return v.roundedUntil != 0 && span.Min <= v.roundedUntil
 	}
 	root := v.Table(v.Root(table))
 	for r := range v.above(root.Name) {

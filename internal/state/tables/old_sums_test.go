@@ -33,3 +33,23 @@ func TestTheRaiseToEightMakesAgainTheUpperWindowsWhoseSourceIsLeft(t *testing.T)
 		p.equal("it is whole", slices.Equal(p.jobs().Coverage("hours", hour, p.Now.UnixNano()).Whole, []model.Span{hour}), true)
 	}
 }
+
+func TestTheRaiseToEightDoubtsTheWindowsThatAnOldDeleteSpared(t *testing.T) {
+	for _, repeated := range []bool{false, true} {
+		p := plannerAt(t, level.Six)
+		hour := spans.Window(p.Now.Add(-9*day).UnixNano(), int64(time.Hour))
+		p.must(p.rollUp("raw", "minutes", time.Minute))
+		p.must(p.rollUp("raw", "hours", time.Hour))
+		p.add("raw", minute(hour, 0))
+		p.land("minutes")
+		p.land("hours")
+		p.expire("raw", 5*day)
+		p.must(p.delete("hours", hour))
+		if repeated {
+			p.must(p.delete("raw", hour))
+		}
+		p.Upgrade()
+		p.must(p.jobs().Verify())
+		p.equal("the minutes may count deleted points", len(p.jobs().Coverage("minutes", hour, p.Now.UnixNano()).Surplus) > 0, !repeated)
+	}
+}
