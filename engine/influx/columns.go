@@ -57,6 +57,9 @@ func (s *selection) addColumns(l *level, fields influxql.Fields, allTagsGrouped 
 		return !allTagsGrouped && !grouped
 	})
 	for _, field := range fields {
+		if lacksValue(field.Expr) {
+			return model.Refuse(model.Invalid, "a column has a function of constants that has no value, as sqrt('a') has none")
+		}
 		expanded, err := s.expand(field, types)
 		if err != nil {
 			return err
@@ -85,6 +88,15 @@ func (s *selection) addColumns(l *level, fields influxql.Fields, allTagsGrouped 
 	l.picksOne = len(l.calls) > 0 && influxql.IsSelector(l.calls[0].Call) &&
 		!slices.ContainsFunc(l.calls, func(other call) bool { return l.meaningOf(other) != l.meaningOf(l.calls[0]) })
 	return nil
+}
+
+// lacksValue reports whether the folding of constants has left a null, on which InfluxDB's code would panic.
+func lacksValue(column influxql.Expr) (lacks bool) {
+	influxql.WalkFunc(column, func(n influxql.Node) {
+		_, isNull := n.(*influxql.NilLiteral)
+		lacks = lacks || isNull
+	})
+	return lacks
 }
 
 // meaningOf spells a call without the type that its field has anyway.

@@ -256,3 +256,17 @@ func TestASmallNodeExportsALongIntegralOfOneSeriesWhosePointsHaveExpired(t *test
 	}
 	known.Bug(t, wrong)
 }
+
+func TestTheDurationOfOneCountsTrue(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.write("m on=true 0", "m on=1i 1000", "m on=false 3000", "m on=0 7000", "m on=2 15000")
+	agrees := func() {
+		c.answers(`SELECT duration_in("on", 1), duration_in("on", true), duration_in("on", 0), duration_in("on", false) FROM m`, "m [0 3 3 12 12]")
+	}
+	agrees()
+	check(t, c.setDetails("m", "m_1h", time.Hour, &api.Details{States: []string{"on"}}, nil))
+	c.awaitWhole("m_1h", hour(1))
+	c.expire("m", hour(100), hour(1))
+	agrees()
+}

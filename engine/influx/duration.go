@@ -50,6 +50,16 @@ func stateOf(c *influxql.Call) points.Point {
 	return pointOf(influxql.Eval(c.Args[1], nil))
 }
 
+// identitiesOf returns those of the points that have a value. A boolean is 0 or 1, as in any other function.
+func identitiesOf(value points.Point) []points.Point {
+	for _, both := range [][]points.Point{{pointOf(false), pointOf(0.0)}, {pointOf(true), pointOf(1.0)}} {
+		if slices.Contains(both, value.Identity()) {
+			return both
+		}
+	}
+	return []points.Point{value.Identity()}
+}
+
 // callTypes gives the type of each function of many points.
 type callTypes struct{ eval.FunctionTypeMapper }
 
@@ -75,6 +85,7 @@ func cutSeries(members []*member) (series, rest []*member) {
 // durations adds up those of each series of the group in hand.
 func (e *evaluation) durations(c *influxql.Call, inputs []*input, span model.Span) stream {
 	return func(yield func(sample) bool) {
+		states := identitiesOf(stateOf(c))
 		sums, filled := map[int64]float64{}, e.demand.total.filled
 		defer func() { e.free(len(sums) * valueBytes) }()
 		add := func(s sample) bool {
@@ -86,7 +97,7 @@ func (e *evaluation) durations(c *influxql.Call, inputs []*input, span model.Spa
 			var series []*member
 			series, rest = cutSeries(rest)
 			e.demand.total.filled = filled // They all fill the same rows.
-			a := area{evaluation: e, span: span, unit: float64(unitOf(c, time.Second)), state: stateOf(c).Identity(), yield: add}
+			a := area{evaluation: e, span: span, unit: float64(unitOf(c, time.Second)), states: states, yield: add}
 			a.addAll(series, inputs)
 		}
 		rows := slices.Sorted(maps.Keys(sums))

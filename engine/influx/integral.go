@@ -36,8 +36,8 @@ type area struct {
 	span  model.Span
 	unit  float64
 	yield func(sample) bool
-	// state, if it has a kind, is the Identity of the value whose duration is taken in place of the area.
-	state points.Point
+	// states, if there are any, are the identities of the value whose duration is taken in place of the area.
+	states []points.Point
 
 	// last is the point that it has come to.
 	last points.Point
@@ -89,8 +89,12 @@ func (a *area) addStretch(s *detail.Stretch) bool {
 		return false
 	}
 	within := s.Area * (float64(time.Second) / a.unit)
-	if a.state.Kind != 0 {
-		within = float64(s.TimeIn(a.state)) / a.unit
+	if a.states != nil {
+		var nanoseconds uint64
+		for _, state := range a.states {
+			nanoseconds += s.TimeIn(state)
+		}
+		within = float64(nanoseconds) / a.unit
 	}
 	a.last = leaves
 	return enters.Time == leaves.Time || a.add(a.plan.rowTime(s.First.Time, a.span), within)
@@ -98,14 +102,14 @@ func (a *area) addStretch(s *detail.Stretch) bool {
 
 // heights returns those of the line at two points.
 func (a *area) heights(from, to points.Point) (first, last float64) {
-	if a.state.Kind == 0 {
+	if a.states == nil {
 		return asNumber[float64](from), asNumber[float64](to)
 	}
 	earlier := from
 	if to.Time < from.Time {
 		earlier = to
 	}
-	if earlier.Identity() == a.state {
+	if slices.Contains(a.states, earlier.Identity()) {
 		return 1, 1
 	}
 	return 0, 0

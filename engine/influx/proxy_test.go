@@ -51,6 +51,13 @@ func TestATableOverHTTP10TellsItsLengthFirst(t *testing.T) {
 	}
 }
 
+func TestAStatementWithNoRowsIsNoEmptyParquetFile(t *testing.T) {
+	t.Parallel()
+	if r := startCluster(t).askAs(api.Parquet, "CREATE DATABASE d"); r.status != http.StatusBadRequest {
+		t.Errorf("it got %d, and %d bytes", r.status, len(r.body))
+	}
+}
+
 // cuttingProxy passes on all of each answer but so many last bytes, and ends it properly.
 func (s server) cuttingProxy(lost int) string {
 	proxy := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

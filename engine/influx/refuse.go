@@ -20,6 +20,9 @@ func (s *session) createDatabase(ctx context.Context, statement *influxql.Create
 	if keep := statement.RetentionPolicyDuration; keep != nil && *keep != 0 {
 		return refuseStatement(&influxql.CreateRetentionPolicyStatement{})
 	}
+	if s.out.media == api.Parquet {
+		return model.Refuse(model.Invalid, "CREATE DATABASE has no rows, so it cannot be answered as Parquet")
+	}
 	if s.mayWrite() {
 		s.created.add(ctx, statement.Name)
 	}

@@ -3,6 +3,9 @@ package influx_test
 import (
 	"fmt"
 	"math"
+	"net/http"
+	"net/url"
+	"strings"
 	"testing"
 	"time"
 
@@ -77,4 +80,13 @@ func TestAFleetsEnergyFollowsTheCalendarOfTheOuterStatement(t *testing.T) {
 	const inside = "SELECT sum(n) FROM (SELECT count(kw) AS n FROM wind GROUP BY time(%s) tz('America/Chicago')) WHERE time >= '2022-01-03' AND time < '2022-01-04' GROUP BY time(1d)"
 	c.refuses(fmt.Sprintf(inside, "1d"), "give tz() only once")
 	c.answers(fmt.Sprintf(inside, "1h"), "wind [1641168000000 96]")
+}
+
+func TestAFunctionOfConstantsWithNoValueIsNamed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.write("m v=1 0")
+	if r := c.send(http.MethodGet, "/query?"+url.Values{"q": {"SELECT x FROM (SELECT sqrt($text) + $pattern % v AS x FROM m)"}, "params": {nonsenseParameters}}.Encode(), ""); !strings.Contains(r.body, "has no value") {
+		t.Errorf("it got %d %s", r.status, r.body)
+	}
 }

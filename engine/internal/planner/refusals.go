@@ -35,7 +35,7 @@ func (q Query) refuseLacking(lacking spanSet, tiers []Tier) (refusal error) {
 			both := spansOf(finer.Sole).widened(t.Grain).intersect(t.Sole).intersect(lacking.widened(finer.Grain).widened(t.Grain))
 			if len(both) > 0 {
 				return model.Refuse(model.Precondition, "%v, table %q and the rollup %q may each hold points that the other lacks: "+
-					"leave that time out, or query the rollup by its own name, or drop it", q.disclosed(both, tiers), finer.Table, t.Table)
+					"leave that time out, or query each by its own name", q.disclosed(both, tiers), finer.Table, t.Table)
 			}
 		}
 	}
