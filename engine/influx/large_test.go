@@ -98,5 +98,5 @@ func TestManyStepsAreExportedWithALimitOrAFillFromNeighbours(t *testing.T) {
 	if len(tables[0]) != 10 || len(tables[1]) != manySteps-5 {
 		wrong = fmt.Errorf("they have %d and %d rows", len(tables[0]), len(tables[1]))
 	}
-	known.Bug(t, wrong)
+	known.Bug(t, wrong, "they have 0 and 0 rows")
 }
