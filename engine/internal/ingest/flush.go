@@ -106,7 +106,7 @@ func assign(byTable map[string]*upload, writes []write) {
 // origins returns those that the writes name. The log is asked even where this node knows the answer, since
 // the table may be dropped, and taken by another, before the change lands.
 //
-// A sender that shares a table neither sets nor narrows its origin once it has rows. That would shut out the other senders.
+// A sender that shares a table never narrows its origin, and sets none once it has had rows. That would shut out the other senders.
 func (f *flusher) origins(writes []write) (map[string]string, error) {
 	origins := map[string]string{}
 	for _, w := range writes {
@@ -116,9 +116,9 @@ func (f *flusher) origins(writes []write) (map[string]string, error) {
 			switch {
 			case named == "" && first.isBucket(): // The table has got its bucket since the write passed the door.
 				return nil, model.Refuse(model.Precondition, "table %q takes points from %s", table, first)
-			case named == "", w.shares && policy.HasFiles && first == "":
+			case named == "", w.shares && first == "" && (policy.HasFiles || policy.Schema != nil): // A schema outlives the files.
 				continue
-			case first.agrees(named) && (len(named) < len(first) || w.shares && policy.HasFiles):
+			case first.agrees(named) && (len(named) < len(first) || w.shares && first != ""):
 				named = first
 			}
 			if other := origins[table]; other != "" && other != string(named) {

@@ -131,6 +131,7 @@ type text interface {
 // they passed the door, and that must cost only the lines which it turns away.
 func (in *Service) saveLines(client context.Context, lines text, o options) (outcome error) {
 	parser, read := points.Parser{Precision: o.precision, Version1: o.version1}, time.Now()
+	parser.Abandoned = func() error { return context.Cause(client) }
 	doors := scopedDoors{catalog: in.catalog, scope: model.ScopeOf(client), locks: &in.locks}
 	defer func() { doors.end(outcome) }()
 	parser.Required, o.shares = doors.scope.Tags, len(doors.scope.Tags) > 0

@@ -119,10 +119,17 @@ func TestOneFarmCannotBindASharedTableToItsBucket(t *testing.T) {
 	t.Parallel()
 	farm := func(name string) model.Scope { return model.Scope{Tags: map[string]string{"farm": name}} }
 	for south, north := range map[string]string{"": "bucket=telegraf", "bucket=grid": "bucket=grid&org=north"} {
-		n := newFakeNode()
-		postWithin(n, farm("south"), "/api/v2/write?"+south, "wind,farm=south kw=1 1")
-		if got := postWithin(n, farm("north"), "/api/v2/write?"+north, "wind,farm=north kw=1 1"); got.Code != http.StatusNoContent || n.Origins["wind"] != south {
-			t.Errorf("with %q north gets %d, and the table's origin is %q", north, got.Code, n.Origins["wind"])
+		for _, expired := range []bool{false, true} {
+			n := newFakeNode()
+			postWithin(n, farm("south"), "/api/v2/write?"+south, "wind,farm=south kw=1 1")
+			if expired {
+				n.Mu.Lock()
+				n.Files, n.Rules.Schema = nil, &model.Schema{}
+				n.Mu.Unlock()
+			}
+			if got := postWithin(n, farm("north"), "/api/v2/write?"+north, "wind,farm=north kw=1 1"); got.Code != http.StatusNoContent || n.Origins["wind"] != south {
+				t.Errorf("with %q north gets %d, and the table's origin is %q", north, got.Code, n.Origins["wind"])
+			}
 		}
 	}
 }

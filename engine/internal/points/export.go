@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"strings"
+
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // Section is the part of an InfluxDB export that holds one retention policy of one database. An export
@@ -31,14 +33,15 @@ type export struct {
 
 func (e *export) follow(comment []byte) {
 	directive, value, hasValue := bytes.Cut(comment[1:], []byte(":"))
+	isName := hasValue && len(value) <= model.MaxOriginBytes && !namesSection(value) // Each change of section works on the names.
 	switch name := string(bytes.TrimSpace(directive)); {
 	case name == "DDL":
 		e.ddl = true
 	case name == "DML":
 		e.ddl = false
-	case name == databaseMark && hasValue && !namesSection(value):
+	case name == databaseMark && isName:
 		e.section = Section{Database: strings.TrimSpace(string(value))}
-	case name == policyMark && hasValue && !namesSection(value):
+	case name == policyMark && isName:
 		e.section.RetentionPolicy = strings.TrimSpace(string(value))
 	case namesSection(comment):
 		e.section.Unknown = true

@@ -21,6 +21,8 @@ const (
 	// maxNamed refused lines are described, each in up to excerptRunes of its text and of its cause.
 	maxNamed     = 1000
 	excerptRunes = 300
+	// A parser asks whether it has been abandoned after about every askBytes.
+	askBytes = 64 << 10
 )
 
 // Parser reads InfluxDB line protocol.
@@ -39,6 +41,8 @@ type Parser struct {
 	SectionDoor func(Section) error
 	// Widened, if set, is told how many tags and columns a line has added to its table. An error ends the parse.
 	Widened func(columns int) error
+	// Abandoned, if set, is asked now and then whether anybody still waits. An error ends the parse.
+	Abandoned func() error
 
 	// general rules out templates, so that a test can compare the two paths.
 	general bool
@@ -89,7 +93,7 @@ type Batch struct {
 	// Section is that of the first sound line. Mixed is set if another has a different one.
 	Section Section
 	Mixed   bool
-	// Err is that of Widened, ErrTooManyTables or ErrLongEntry. The batch is then incomplete.
+	// Err is that of Widened or Abandoned, ErrTooManyTables or ErrLongEntry. The batch is then incomplete.
 	Err error
 }
 
@@ -122,7 +126,12 @@ func (p *Parser) parse(text []byte, part Bounds, tables int) (_ Batch, length in
 	p.reread, p.strays = 0, map[string]*turnedAway{}
 	s := &scanner{text: text, version1: p.Version1, export: p.export}
 	end := endOfLineAt(s.text, part.Bytes)
-	for p.batch.Err == nil && s.nextEntry() && s.at < end && len(p.tables) < tables && p.columns < part.Columns {
+	for asked := 0; p.batch.Err == nil && s.nextEntry() && s.at < end && len(p.tables) < tables && p.columns < part.Columns; {
+		if s.at-asked >= askBytes && p.Abandoned != nil {
+			if asked, p.batch.Err = s.at, p.Abandoned(); p.batch.Err != nil {
+				break
+			}
+		}
 		start := s.at
 		err := p.readEntry(s)
 		if err == nil {

@@ -1,6 +1,8 @@
 package points
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -46,6 +48,24 @@ func TestNoDoorIsAskedAboutANameThatNoTableCanHave(t *testing.T) {
 	}}
 	if batch := p.Parse([]byte(strings.Repeat("m", model.MaxTableBytes+1) + " f=1")); batch.Refused != 1 || len(batch.Counts) > 0 {
 		t.Errorf("%+v", batch)
+	}
+}
+
+func TestNoDoorIsAskedAboutASectionThatNoBucketCanHave(t *testing.T) {
+	p := Parser{Precision: time.Nanosecond, Door: openDoor, SectionDoor: func(section Section) error {
+		t.Errorf("a door was asked about names of %d bytes", len(section.Database+section.RetentionPolicy))
+		return nil
+	}}
+	long := strings.Repeat("d", model.MaxOriginBytes+1)
+	if batch := p.Parse([]byte("# CONTEXT-DATABASE:" + long + "\nm f=1 1\n# CONTEXT-DATABASE:d\n# CONTEXT-RETENTION-POLICY:" + long + "\nm f=1 1")); batch.Refused != 2 {
+		t.Errorf("%+v", batch)
+	}
+}
+
+func TestAParseEndsOnceNobodyWaitsForIt(t *testing.T) {
+	p := Parser{Precision: time.Nanosecond, Door: openDoor, Abandoned: func() error { return context.Canceled }}
+	if batch := p.Parse([]byte(strings.Repeat("m s=\"x\" 1\n", askBytes))); !errors.Is(batch.Err, context.Canceled) || batch.Taken > askBytes/2 {
+		t.Errorf("%d lines were taken: %v", batch.Taken, batch.Err)
 	}
 }
 
