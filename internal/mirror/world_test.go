@@ -27,7 +27,19 @@ type place struct {
 func newPlace(name string) place { return place{bucket.NewMemory(time.Now), name} }
 
 func (p place) side() mirror.Side {
-	return mirror.Side{Store: p.Memory, Place: bucket.Place{Location: bucket.Location{Bucket: p.name}}}
+	client := bucket.ClientOf(p.Memory)
+	store := bucket.Methods{Client: findsCopies{client, &bucket.Copies{Send: client.Do}}}
+	return mirror.Side{Store: store, Place: bucket.Place{Location: bucket.Location{Bucket: p.name}}}
+}
+
+// findsCopies reads an adopted file where a mirror has put it, as the client of a real store does.
+type findsCopies struct {
+	bucket.Client
+	copies *bucket.Copies
+}
+
+func (c findsCopies) Do(ctx context.Context, r bucket.Request) (bucket.Reply, error) {
+	return c.copies.Do(ctx, r)
 }
 
 func (p place) to(standby place) mirror.Config {
@@ -98,7 +110,7 @@ func (s *site) startOn(p place) *site {
 
 func (s *site) restore(p place, request restore.Request) *site {
 	s.t.Helper()
-	plan, err := restore.Plan(s.t.Context(), restore.Config{Runtime: machine.System(), Store: p.Memory}, request)
+	plan, err := restore.Plan(s.t.Context(), restore.Config{Runtime: machine.System(), Store: p.side().Store}, request)
 	s.check(err)
 	s.check(plan.Apply(s.t.Context(), restore.Options{}))
 	return s.startOn(p)
