@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/mirror"
 	"github.com/tidewell-grid/keelson/internal/recovery/restore"
@@ -120,11 +121,32 @@ func TestAPromotionOutlastsOverlapsAndPassingFailuresAtItsStopper(t *testing.T) 
 func TestTheLoserOfTwoPromotionsIsToldOnlyThat(t *testing.T) {
 	atSite(t, func(s *site) {
 		cfg := s.keep(s.south(), s.north())
-		loser := must(mirror.Prepare(s.t.Context(), cfg))
+		other, primary := cfg, &severable{Store: s.from}
+		other.Primary.Store = primary
+		loser := must(mirror.Prepare(s.t.Context(), other))
 		s.moves(cfg, s.north(), s.save(rows))
+		primary.isLost.Store(true)
 		_, err := loser.Apply(s.t.Context(), false, restore.Options{})
 		if _, asks := errors.AsType[*mirror.RestError](err); asks || !errors.Is(err, mirror.ErrPromoted) {
 			s.t.Errorf("it ends with %v", err)
 		}
+	})
+}
+
+func TestAnOldClusterStopsOnceItCanBeReachedAfterAPromotionWithALoss(t *testing.T) {
+	atSite(t, func(s *site) {
+		cfg, primary := s.keep(s.south(), s.north()), &severable{Store: s.from}
+		cfg.Primary.Store = primary
+		primary.isLost.Store(true)
+		must(s.promote(cfg, true))
+		primary.isLost.Store(false)
+		if err := s.mirrorFor(cfg, time.Minute); err == nil {
+			s.t.Fatal("its mirror runs on")
+		}
+		var wrong error
+		if s.confirms() {
+			wrong = errors.New("the old cluster still confirms")
+		}
+		known.Bug(s.t, wrong, "still confirms")
 	})
 }

@@ -31,6 +31,8 @@ type room struct {
 
 	mu         sync.Mutex
 	size, used uint64
+	// alone is how long a copy has taken in the least room, if even that was slow. A store may be slow however little it is sent.
+	alone time.Duration
 }
 
 func newRoom(runtime machine.Runtime) *room {
@@ -74,8 +76,13 @@ func (r *room) free(taken uint64, took time.Duration) {
 	r.mu.Lock()
 	defer r.freed.Raise()
 	defer r.mu.Unlock()
+	if took <= promptCopy {
+		r.alone = 0
+	} else if r.size == leastPermits {
+		r.alone = took
+	}
 	switch {
-	case took > promptCopy:
+	case took > max(promptCopy, 2*r.alone):
 		r.size = max(r.size-min((taken+1)/2, r.size/2), leastPermits)
 	case 3*r.used >= r.size:
 		r.size = min(r.size+2*taken, permits)

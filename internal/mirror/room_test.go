@@ -2,11 +2,13 @@ package mirror_test
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/mirror"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -69,5 +71,38 @@ func TestACallWhoseBytesHaveStoppedEnds(t *testing.T) {
 		if took := time.Since(began); err == nil || took != 20*time.Second {
 			s.t.Errorf("it ends after %v with %v", took, err)
 		}
+	})
+}
+
+func TestAStoreThatIsSlowWhateverItIsSentStillGetsManyCopiesAtOnce(t *testing.T) {
+	atSite(t, func(s *site) {
+		const objects, takes = 400, 6 * time.Second
+		for range objects {
+			s.save(rows)
+		}
+		standby := slowly(s.to, func(r bucket.Request) time.Duration {
+			if strings.HasPrefix(r.Key, "test/") {
+				return takes
+			}
+			return 0
+		})
+		began := time.Now()
+		if _, err := mirror.Once(s.t.Context(), between(s.from, standby)); err != nil || time.Since(began) > 12*takes {
+			s.t.Errorf("the copy ends after %v with %v", time.Since(began), err)
+		}
+	})
+}
+
+func TestAMirrorHoldsOnlyAPartOfALargeObjectAtOnce(t *testing.T) {
+	atSite(t, func(s *site) {
+		file := s.save(make([]byte, 24<<20))
+		var whole error
+		must(mirror.Once(s.t.Context(), between(s.from, watching(s.to, func(r bucket.Request) error {
+			if uint64(len(r.Body)) == file.Bytes {
+				whole = errors.New("the whole object is in memory")
+			}
+			return nil
+		}))))
+		known.Bug(s.t, whole, "in memory")
 	})
 }

@@ -6,8 +6,8 @@
 
 **Cause.** Up to 768 MiB began at once, and each upload was cut after a fixed time, so all failed together.
 
-**Fix.** A mirror's call ends only once its bytes have stopped. The room for copies begins at 32 MiB, grows while they end within 5 s, and shrinks when they do not. The case now takes 56 s for the link's 55, and carries each byte once.
+**Fix.** A mirror's call ends only once its bytes have stopped. The room for copies begins at 32 MiB, grows while they end within 5 s, and shrinks when they do not. A fixed 5 s would have starved a store that is slow whatever it is sent, so the bound rises to twice what a copy takes in the least room. The case now takes 56 s for the link's 55, and carries each byte once.
 
 **Cost.** A first copy takes three more round trips to fill a wide link.
 
-**Test.** `TestANarrowLinkCarriesEachObjectAboutOnce` and `TestACallWhoseBytesHaveStoppedEnds`.
+**Test.** `TestANarrowLinkCarriesEachObjectAboutOnce`, `TestAStoreThatIsSlowWhateverItIsSentStillGetsManyCopiesAtOnce` and `TestACallWhoseBytesHaveStoppedEnds`.

@@ -21,6 +21,9 @@ const never = time.Hour
 // rare because requests are. A job that gave up would have to read everything again.
 const slowedPatience = 4 * time.Second
 
+// mostResent is how many times over an upload's bytes count as its progress.
+const mostResent = 4
+
 // call is one use of a Store, with all the requests that it sends. One task runs it, and each request has another.
 type call struct {
 	view
@@ -96,7 +99,11 @@ func (c *call) await(ctx context.Context, wake time.Time) error {
 		return c.ended.WaitUntil(ctx, wake)
 	}
 	now := c.runtime.Now()
-	if moved := c.request.Moved.Load(); moved != c.moved || c.movedAt.IsZero() {
+	moved := c.request.Moved.Load()
+	if body := int64(len(c.request.Body)); body > 0 { // A store may take every copy of an upload, and answer none.
+		moved = min(moved, mostResent*body)
+	}
+	if moved != c.moved || c.movedAt.IsZero() {
 		c.moved, c.movedAt = moved, now
 	}
 	stalled := c.movedAt.Add(c.stall)
