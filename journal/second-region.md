@@ -20,7 +20,7 @@ ten random instants. With each segment after the objects that it makes live, all
 ## What stays
 
 - A mirror that is paused between reading an object and writing it can store that after the sweep which made a delete `erased`. The next pass takes it. To wait out the 15 minutes of a signature would delay every erasure for this.
-- A plain commit of the last 0.4 s is lost in a planned move, as it is in a restore with no survivor. Writes of points and orders wait for the archive, and so are not.
+- A plain commit of the last 0.4 s was lost in a planned move, [until every commit waited](bugs/move-loses-plain-commits.md).
 - A lost point that was dated before the standby's last entry puts no window in doubt. Nothing in the standby shows it.
 - An object is copied whole, through memory, since the store's client has no upload in parts.
 

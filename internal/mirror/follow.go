@@ -77,7 +77,7 @@ func (m *mirror) follow(ctx context.Context) error {
 		return m.lookAround(ctx)
 	}
 	// What is live in an epoch that has ended may since have been merged and deleted.
-	if s.stopper != nil && s.stopper.MovesTo == "" || m.backlog.isLacking() {
+	if s.stopper != nil && s.stopper.MovesTo == "" && !m.backlog.isOwed(s.view, m.end) || m.backlog.isLacking() {
 		return m.leapIf(ctx, m.isRestored)
 	}
 	return nil

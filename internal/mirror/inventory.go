@@ -107,6 +107,18 @@ func (m *mirror) listHeldByAge(ctx context.Context, view *state.View) (held []mo
 	if !view.Jobs().HoldsByAge(clock) {
 		return nil, nil
 	}
+	for epoch := uint64(2); epoch <= view.Roster().Epoch; epoch++ {
+		originals, err := m.ofPrimary().ReadHeldOriginals(ctx, epoch)
+		if err != nil {
+			return nil, err
+		}
+		held = append(held, model.File{Key: layout.HeldOriginalsKey(epoch)})
+		for _, file := range originals {
+			if view.Jobs().HeldByAge(file.Key, clock) {
+				held = slices.AppendSeq(held, m.objectsOf(file))
+			}
+		}
+	}
 	claims := maintenance.NewClaims(view, m.Primary)
 	_, err := inventory.List(ctx, m.Primary, carriedKeys(m.objectsIn(view)), view.Catalog().Len(), func(o bucket.Object) (err error) {
 		key, isOwn := strings.CutPrefix(o.Key, bucket.CarriedPrefix)

@@ -36,6 +36,10 @@ func TestAMoveStopsNothingIfNeitherBucketHasALiveObject(t *testing.T) {
 		if s.refusesTheRest(cfg, file.Key); !s.confirms() {
 			s.t.Error("the old cluster has been stopped")
 		}
+		cfg.Primary.Store = s.losingTheRace(1, nil, func() {})
+		if outcome := must(s.promote(cfg, true)); outcome.Lossless || outcome.Files != 2 {
+			s.t.Errorf("with consent it is lossless: %v, and lists %d of the 2 files from before its fence", outcome.Lossless, outcome.Files)
+		}
 	})
 }
 
@@ -116,17 +120,17 @@ func (s *site) hold() {
 func TestAStandbyHasAndKeepsTheBackupsOfAHistoryThatARestoreHasEnded(t *testing.T) {
 	atSite(t, func(s *site) {
 		s.save(rows)
-		monday, later := s.State.Position().Index, s.save(rows)
+		monday, later, adopted := s.State.Position().Index, s.save(rows), s.adopt("old/wind.parquet")
 		s.hold()
 		restored := s.restore(s.south(), restore.Request{To: monday})
 		restored.order(&logpb.Order{Action: &logpb.Order_HoldSweep{HoldSweep: false}})
 		restored.Pass(time.Hour)
 		restored.keep(s.south(), s.north())
-		if !has(s.to, later) {
-			s.t.Fatal("the standby lacks the backup's object")
+		if !has(s.to, later) || !has(s.to, adopted) {
+			s.t.Fatalf("the standby has the backup's own object: %v, and its original: %v", has(s.to, later), has(s.to, adopted))
 		}
 		s.lose(s.from, later.Key)
-		if s.check(s.mirrorFor(s.south().to(s.north()), 10*time.Second)); restored.report("north").Erased == 0 || !has(s.to, later) {
+		if s.check(s.mirrorFor(s.south().to(s.north()), 10*time.Second)); restored.report("north").Erased == 0 || !has(s.to, later) || !has(s.to, adopted) {
 			s.t.Error("the mirror has not swept, or has swept the backup's object")
 		}
 	})

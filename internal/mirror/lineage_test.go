@@ -173,3 +173,19 @@ func TestARestoreDropsNoStandbyInSilence(t *testing.T) {
 		}
 	})
 }
+
+func TestABucketThatHasLostItsWitnessesKeepsItsStandbyAndItsCopyGetsNone(t *testing.T) {
+	atSite(t, func(s *site) {
+		cfg, copied := s.keep(s.south(), s.north()), place{s.from.Clone(), "copy"}
+		restored := map[string]*site{}
+		for _, p := range []place{copied, s.south()} {
+			in := restore.Config{Runtime: machine.System(), Store: p.Memory, Watch: restore.Watch{Place: p.side().Place}}
+			s.check(must(restore.Plan(s.t.Context(), in, restore.Request{})).Apply(s.t.Context(), restore.Options{}))
+			restored[p.name] = s.startOn(p)
+		}
+		if err := s.mirrorFor(copied.to(s.north()), 3*time.Second); err == nil {
+			s.t.Error("a mirror follows the copy")
+		}
+		restored["south"].moves(cfg, s.north(), restored["south"].save(rows))
+	})
+}

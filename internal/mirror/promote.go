@@ -114,16 +114,16 @@ func (p *Promotion) takeTheRest(ctx context.Context, outcome *Outcome, loseTheRe
 	if m.source != nil && clusterOf(m.source.view) != p.old.Cluster {
 		m.source = nil // So it leaps at once.
 	}
-	shortfall := m.until(ctx, restPatience, func() bool { return m.covers(p.old) || m.chainCovers(p.old) })
+	behind := m.until(ctx, restPatience, func() bool { return m.covers(p.old) || m.chainCovers(p.old) })
 	if p.Unreached != nil {
 		return p.Unreached
 	}
-	if shortfall = errors.Join(shortfall, unread); shortfall == nil {
-		outcome.Absent, shortfall = m.proveObjects(ctx, restPatience)
+	var unproven error
+	if behind = errors.Join(behind, unread); behind == nil {
+		outcome.Absent, unproven = m.proveObjects(ctx, restPatience)
+		unproven = errors.Join(unproven, m.finishRevoked(ctx, restPatience))
 	}
-	if shortfall == nil {
-		shortfall = m.finishRevoked(ctx, restPatience)
-	}
+	shortfall := errors.Join(behind, unproven)
 	if m.source != nil && !m.isListed() && !errors.Is(shortfall, ErrRemoved) { // It may have needed no round.
 		shortfall = errors.Join(shortfall, ErrRemoved)
 	}
@@ -131,10 +131,10 @@ func (p *Promotion) takeTheRest(ctx context.Context, outcome *Outcome, loseTheRe
 	if shortfall != nil && (!loseTheRest || isOthers || ctx.Err() != nil) {
 		return shortfall
 	}
-	return p.fenceAndCopy(ctx, outcome, shortfall)
+	return errors.Join(unproven, p.fenceAndCopy(ctx, outcome, behind))
 }
 
-// fenceAndCopy copies nothing after a shortfall.
+// fenceAndCopy copies nothing if the standby could not catch up.
 func (p *Promotion) fenceAndCopy(ctx context.Context, outcome *Outcome, shortfall error) error {
 	m := p.m
 	m.Logger.Info("fencing the old cluster, which stops within moments even if this is interrupted")

@@ -10,4 +10,4 @@
 
 **Cost.** A cluster that is restored on another tool's copy needs a new standby on an empty prefix. So does the second standby of a cluster that release ad291e16 promoted with a loss, if its mirror has not followed yet.
 
-**Test.** `TestADrillCannotTakeOverAStandbyOrACopy`.
+**Test.** `TestADrillCannotTakeOverAStandbyOrACopy` and `TestABucketThatHasLostItsWitnessesKeepsItsStandbyAndItsCopyGetsNone`.

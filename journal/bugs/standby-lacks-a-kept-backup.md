@@ -6,8 +6,8 @@
 
 **Cause.** Such a hold keeps objects by their age, and the state lists them only once the sweep has found them. The mirror went by the list.
 
-**Fix.** While such a hold stands, the mirror lists the cluster's bucket for the objects that it covers, copies them, and does not sweep them.
+**Fix.** While such a hold stands, the mirror lists the cluster's bucket for the objects that it covers, copies them, and does not sweep them. No listing can tell an adopted original, so the restore leaves a list of those beside its report. A restore by an earlier release has left none. After a move, the hold also keeps such an original from the new cluster's sweep.
 
 **Cost.** One listing of the cluster's bucket for each of the standby, until that hold ends.
 
-**Test.** `TestAStandbyHasAndKeepsTheBackupsOfAHistoryThatARestoreHasEnded`.
+**Test.** `TestAStandbyHasAndKeepsTheBackupsOfAHistoryThatARestoreHasEnded` and `TestABackupOfAnEndedHistoryKeepsAnOriginalThatAMoveHasCarried`.

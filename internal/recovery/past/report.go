@@ -259,9 +259,12 @@ func (b Bucket) ReadReport(ctx context.Context, epoch uint64) (*Report, error) {
 
 // Write replaces any object at the report's key. The epoch is new, so that is no earlier report.
 func (r Report) Write(ctx context.Context, store bucket.Store) error {
-	key := layout.ReportKey(r.Start.Epoch)
 	r.Unlisted, r.Unaccounted = nil, nil // They can be millions, and an audit lists them.
-	body, err := bucket.MarshalRecord(r)
+	return writeRecord(ctx, store, layout.ReportKey(r.Start.Epoch), r)
+}
+
+func writeRecord(ctx context.Context, store bucket.Store, key string, record any) error {
+	body, err := bucket.MarshalRecord(record)
 	if err == nil {
 		_, etag, _ := store.Get(ctx, key) // After an error there is no ETag, and the write tells what is wrong.
 		_, err = bucket.Replace(ctx, store, key, body, etag)

@@ -73,6 +73,9 @@ func (r *Restore) Apply(ctx context.Context, options Options) error {
 	if err := r.uploadSeed(ctx); err != nil {
 		return err
 	}
+	if err := r.nameHeldOriginals(ctx, first); err != nil {
+		return err
+	}
 	if err := r.Write(ctx, r.cfg.Store); err != nil {
 		return err
 	}

@@ -9,10 +9,13 @@ import (
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery/past"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/garbage"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // This file is what a promotion needs of a restore.
@@ -88,10 +91,13 @@ func (r *Restore) settleStandbys(removed []string) error {
 			return fmt.Errorf("the cluster has no standby named %.80q", name)
 		}
 	}
+	found := r.watcher.traces
+	// A bucket with no witness may as well be the original that has lost them. If it is not, no mirror follows it.
+	isSecond := r.Copy && r.MovedFrom == "" && (found.Claim.IsStandby() || len(found.Witnesses) > 0)
 	for _, standby := range listed {
 		switch {
-		case r.watcher.traces.Claim.IsStandby() && standby.Location == r.cfg.Watch.Place.Location.String():
-		case r.Copy && r.MovedFrom == "":
+		case found.Claim.IsStandby() && standby.Location == r.cfg.Watch.Place.Location.String():
+		case isSecond:
 			r.AddCaveat("The standby %s, at %s, stays the original's. The cluster on this copy does not list it.", standby.Name, standby.Location)
 		case slices.Contains(removed, standby.Name):
 			r.AddCaveat("The standby %s is removed. Its objects stay in %s, and are yours to erase.", standby.Name, standby.Location)
@@ -113,4 +119,27 @@ func (r *Restore) claimedLevel(ctx context.Context) (level.Level, error) {
 		return level.Seven, err
 	}
 	return r.Level, nil
+}
+
+// nameHeldOriginals leaves a list of the adopted files that the first state lacks, and that a backup of the ended history may need.
+func (r *Restore) nameHeldOriginals(ctx context.Context, first *state.View) error {
+	latest, clock := r.past.latest, jobs.Clock(first.Clock())
+	if r.Lossless || !first.Jobs().HoldsByAge(clock) {
+		return nil
+	}
+	var files []model.File
+	for file := range latest.Catalog().Outside(garbage.Folder(r.Cluster), 0) {
+		if model.IsAlias(file.Key) && !isLive(first, file) {
+			files = append(files, file)
+		}
+	}
+	for held := range latest.Jobs().Held(jobs.Clock(latest.Clock())) {
+		if model.IsAlias(held.Key) {
+			files = append(files, model.File{Key: held.Key, Bytes: held.Burial.GetBytes()})
+		}
+	}
+	if len(files) == 0 {
+		return nil
+	}
+	return r.cfg.bucket().WriteHeldOriginals(ctx, r.Start.Epoch, files)
 }

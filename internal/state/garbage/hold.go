@@ -97,8 +97,8 @@ func (h hold) spent(now int64) bool { return !Stands(h.Hold, now) && h.kept.Len(
 // keeperOf returns the place of the hold that keeps a tombstone of a batch the longest, or -1. It also
 // returns the tombstone with every such hold in its burial, so that it can be given another number.
 func (v *Bin) keeperOf(t Tombstone, batch *logpb.Collection) (keeper int, _ Tombstone) {
-	keeper = -1
-	if len(v.holds) == 0 || strings.HasPrefix(t.Key, model.OwnPrefix) && !model.IsAlias(t.Key) {
+	keeper, named := -1, v.NamedBy(t.Key)
+	if len(v.holds) == 0 || strings.HasPrefix(named, model.OwnPrefix) && !model.IsAlias(named) {
 		return keeper, t
 	}
 	burial, earliest := t.Burial, int64(0)
@@ -108,7 +108,7 @@ func (v *Bin) keeperOf(t Tombstone, batch *logpb.Collection) (keeper int, _ Tomb
 			continue
 		case h.Lost:
 			if earliest == 0 {
-				earliest = earliestUse(t.Key)
+				earliest = earliestUse(named)
 			}
 			if earliest > h.At {
 				continue

@@ -10,6 +10,7 @@
 //	_keelson/log/tails/ID                the end of a writer's log, while it has no leader
 //	_keelson/orders/CLUSTER/INDEX-TIME   an order that a restore from an old backup must repeat
 //	_keelson/restores/EPOCH.json         the report of the restore that began an epoch
+//	_keelson/restores/EPOCH.originals    the adopted files that it left to the backups of the history that it ended
 //	_keelson/copies/FILE                 where the bytes of an adopted file are now; see package bucket
 //	_keelson/originals/FILE              the bytes of an adopted file that a mirror has carried here; see package bucket
 //	_keelson/standbys/NAME               how far the mirror of a standby has come
@@ -81,6 +82,11 @@ func OrderKey(cluster string, index uint64, at int64) string {
 
 // ReportKey names the report of the restore that began an epoch.
 func ReportKey(epoch uint64) string { return fmt.Sprintf("%srestores/%d.json", model.OwnPrefix, epoch) }
+
+// HeldOriginalsKey names the list of the adopted files that the restore which began an epoch has left to backups.
+func HeldOriginalsKey(epoch uint64) string {
+	return fmt.Sprintf("%srestores/%d.originals", model.OwnPrefix, epoch)
+}
 
 // StandbyKey names the report of a standby's mirror.
 func StandbyKey(name string) string { return model.OwnPrefix + "standbys/" + name }
