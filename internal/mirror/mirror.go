@@ -207,7 +207,10 @@ func Once(ctx context.Context, cfg Config) (Copy, error) {
 	if err := m.until(ctx, copyPatience, func() bool { return m.covers(target) }); err != nil {
 		return Copy{}, err
 	}
-	absent, err := m.proveObjects(ctx, copyPatience)
+	var absent Absent
+	if !m.source.hasLeapt || m.copier.hasForgiven { // A leap has just listed the standby.
+		absent, err = m.proveObjects(ctx, copyPatience)
+	}
 	if err == nil {
 		err = m.finishRevoked(ctx, copyPatience)
 	}
