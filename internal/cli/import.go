@@ -111,6 +111,9 @@ func (r *importRun) loadAll(ctx context.Context) error {
 		case err != nil:
 			return err
 		case !r.plan.wants(piece.Section):
+			if r.total.Skipped == 0 {
+				r.plan.malformed = piece.Malformed
+			}
 			r.total.Skipped += piece.Entries
 			r.reader.Pass(piece)
 			saved = time.Now()

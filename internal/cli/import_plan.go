@@ -22,6 +22,8 @@ type importPlan struct {
 	renamed *export.Section
 	// noted is the last section whose bucket has been pointed out.
 	noted export.Section
+	// malformed is the fault of the first piece that was not chosen, if it has no sound line.
+	malformed error
 }
 
 // planError is a stop that no repeat of the same command gets past.
@@ -93,6 +95,9 @@ func (p *importPlan) checkPolicy(section export.Section) error {
 
 // passedOver names the first sections of a file of which none was chosen, as the end of a sentence.
 func (p *importPlan) passedOver() string {
+	if p.malformed != nil {
+		return fmt.Sprintf(", and does not begin as line protocol: %.200s", printable(p.malformed.Error()))
+	}
 	var names []string
 	for _, section := range p.sections[:min(len(p.sections), shownFaults)] {
 		names = append(names, fmt.Sprintf("--database %q --retention %q", section.Database, section.RetentionPolicy))

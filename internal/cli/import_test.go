@@ -47,6 +47,7 @@ func TestAnImportSaysWhatBecameOfEachLine(t *testing.T) {
 			text: strings.Replace(twoDatabases, "# DML", "CREATE RETENTION POLICY year ON test DURATION 0s REPLICATION 1\n# DML", 1), sent: prod + test, said: `the bucket "test/year"`,
 		},
 		"a policy that may be the default": {text: "# CONTEXT-DATABASE:d\n# CONTEXT-RETENTION-POLICY:default\nm f=1 1\n", said: `--as "d" if its agents`, code: exitFailed},
+		"carriage returns":                 {flags: "--database prod", text: strings.ReplaceAll(twoDatabases, "\n", "\r"), said: "must end in LF", code: exitFailed},
 		"seconds":                          {flags: "--as new", text: "m f=1 1790000000\n", said: "--precision s,", code: exitFailed},
 		"milliseconds":                     {flags: "--as new", text: "m f=1 1790000000000\n", said: "--precision ms,", code: exitFailed},
 		"truly in 1970":                    {flags: "--as new --precision ns", text: "m f=1 1790000000\n", sent: "new/autogen m f=1 1790000000\n"},
