@@ -10,7 +10,7 @@ import (
 func TestSeedsThatApplyEveryBatchAside(t *testing.T) {
 	need.Long(t)
 	InSeeds(t, 24, func(t *testing.T, seed uint64) {
-		s := newScenario(seed, nil, false)
+		s := newScenario(seed, drawFeatures(seed), nil, false)
 		if s.Batches.ApplyBytes == 0 {
 			t.Skip("it has the product's batches")
 		}

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"maps"
 	"strings"
 	"time"
 
@@ -55,14 +54,17 @@ const smallBulk, largeBulk = 50, 400
 
 func (c *Cluster) anyBulkChange() *Change { return c.newBulkChange(pick(c, smallBulk, largeBulk)) }
 
-// newBulkChange returns a change that is long on the wire and costs the checks little: its files have
-// no objects, and no maintenance looks at their table.
+// newBulkChange returns a change that is long on the wire and costs the checks little: no maintenance looks
+// at its table, and its files have no objects unless a mirror needs them.
 func (c *Cluster) newBulkChange(files int) *Change {
 	var change model.Change
 	for range files {
 		id := c.newID()
 		key := c.keyOf(bulkTable, id) + strings.Repeat("-long", 40)
-		change.Add = append(change.Add, encodeRows([]row{{Time: c.trueTime().UnixNano()}}).File(id, key, bulkTable))
+		output := encodeRows([]row{{Time: c.trueTime().UnixNano()}})
+		if change.Add = append(change.Add, output.File(id, key, bulkTable)); c.mirrored {
+			must(c.store.Create(context.Background(), key, output.Body))
+		}
 	}
 	return plain(c.commit(change, func() {}))
 }
@@ -112,16 +114,17 @@ func (c *Cluster) commit(change model.Change, effect func()) *Change {
 	return c.register(change.ID, must(state.EncodeCommit(change)), effect)
 }
 
-// deleteRows deletes, within a span, the rows of one kind, or with none all.
-func (c *Cluster) deleteRows(table string, span model.Span, kind string) *Change {
+// deleteRows has an order delete, within a span, the rows of one kind, or with none all.
+func (c *Cluster) deleteRows(order *logpb.Order, span model.Span, kind string) *Change {
 	predicate := &logpb.RowDelete{Id: c.newID().Bytes(), MinTime: span.Min, MaxTime: span.Max}
 	if kind != "" {
 		predicate.Tags = []*logpb.RowDelete_Tag{{Name: "kind", Value: kind}}
-		predicate.Opaque = true // the sums have no tags
+		predicate.Opaque = order.Table == keptTable && !c.Tiers // its sums have no tags
 	}
-	change := c.order(&logpb.Order{Table: table, Action: &logpb.Order_Delete{Delete: predicate}})
+	order.Action = &logpb.Order_Delete{Delete: predicate}
+	change := c.order(order)
 	change.effect = func() {
-		maps.DeleteFunc(c.data.rows[table], func(r row, _ bool) bool { return span.Holds(r.Time) && (kind == "" || kind == r.tag("kind")) })
+		c.data.take(c.noteMistake(order), func(r row) bool { return span.Holds(r.Time) && (kind == "" || kind == r.tag("kind")) })
 	}
 	return change
 }

@@ -24,8 +24,9 @@ import (
 type data struct {
 	// rows holds, by table, each row that was written and not deleted. Retention removes none.
 	rows map[string]map[row]bool
-	// regretted holds the rows that the table of a mistake had before it.
-	regretted map[row]bool
+	// taken holds the other rows, each with the deletes that have matched it.
+	taken    map[string]map[row][]*mistake
+	mistakes []*mistake
 	// landed is the input index of each window's latest rollup.
 	landed map[tableWindow]uint64
 	// rolledUp is when each of a table's rollups landed.
@@ -59,10 +60,10 @@ func newData() data {
 	d := data{
 		rows: map[string]map[row]bool{}, landed: map[tableWindow]uint64{}, rolledUp: map[string][]time.Duration{}, buried: map[string]int64{},
 		buriedAt: map[string]uint64{}, closed: map[string]bool{}, filled: map[string]bool{}, reservedAt: map[string]model.Position{}, gated: map[uint64]uint64{},
-		onTheWay: map[string]int{},
+		onTheWay: map[string]int{}, taken: map[string]map[row][]*mistake{},
 	}
 	for _, table := range writtenTables {
-		d.rows[table] = map[row]bool{}
+		d.rows[table], d.taken[table] = map[row]bool{}, map[row][]*mistake{}
 	}
 	return d
 }
@@ -158,6 +159,12 @@ func (c *Cluster) checkLanding(view *state.View, job *logpb.Job, result *logpb.J
 			}
 			c.data.landed[w] = result.GetInputIndex()
 		}
+		if result.GetAddsTo() != 0 {
+			c.Reached["late rows are added to a window"]++
+		}
+		if i := slices.IndexFunc(c.tiers(), func(t tier) bool { return t.source == table }); i >= 0 {
+			c.checkSums(view, c.tiers()[i], spans.Of(job))
+		}
 		c.data.rolledUp[table], table = append(c.data.rolledUp[table], c.now), sumsOf(table)
 	}
 	if table != "" {
@@ -199,9 +206,9 @@ func (c *Cluster) checkEdits() {
 func (c *Cluster) checkTable(view *state.View, table string) {
 	truth, written := c.data.rows[table]
 	seen := map[row]bool{}
-	for _, r := range c.visible(view, table) {
-		if !written {
-			r.Value = 0 // A table of sums may be behind, but has one row for a window.
+	for _, r := range c.visible(view.ForClients(), table) {
+		if !written && !c.Tiers {
+			r.Value = 0 // A table of sums may be behind, but has one row for a window, unless others have been added.
 		}
 		if seen[r] || written && !truth[r] {
 			c.violate(Once, "%s shows %v twice, or after it was deleted", table, r)

@@ -74,6 +74,8 @@ type Change struct {
 
 	// effect does to the model of the data what the change should.
 	effect func()
+	// refused, if set, judges a refusal by the log.
+	refused func(error)
 	// attempts counts those that have not been refused.
 	attempts int
 }
@@ -152,15 +154,18 @@ func (c *Cluster) save(e state.Entry) {
 	if after.Roster().Reconfigured == e.Index {
 		h.voters = after.Roster().Voters()
 	}
-	if change := h.changes[string(e.Data)]; change != nil && outcome.Err() == nil && outcome.Position == at {
-		c.noteEffect(change, at)
+	if change := h.changes[string(e.Data)]; change != nil && outcome.Position == at {
+		c.noteOutcome(change, outcome)
 	}
 	c.checkMaintenance(before, after, command.GetJobs())
 	c.checkTables(before, after)
 }
 
-func (c *Cluster) noteEffect(change *Change, at model.Position) {
-	switch {
+func (c *Cluster) noteOutcome(change *Change, outcome state.Outcome) {
+	switch at := outcome.Position; {
+	case outcome.Refusal != nil && change.refused != nil:
+		change.refused(outcome.Refusal)
+	case outcome.Err() != nil:
 	case change.Applied.Index != 0:
 		c.violate(Saved, "change %s was applied at %d and again at %d", change.ID, change.Applied.Index, at.Index)
 	case change.attempts == 0:

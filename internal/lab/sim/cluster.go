@@ -45,6 +45,8 @@ type Config struct {
 	MinSilence time.Duration
 	// Folds has every writer fold every window.
 	Folds bool
+	// Tiers does too, with an executor that also adds and drafts. A scenario then has two more rollups above the kept table's.
+	Tiers bool
 	// ReaderMemory is the Memory of each reader that is added.
 	ReaderMemory int64
 	// Trace, if set, gets a line for each fault, log record, commit and write to the bucket. With
@@ -74,8 +76,10 @@ type Cluster struct {
 	// digest sums up all that has happened.
 	digest uint64
 
-	store     *bucket.Memory
-	keys      map[string]*keyWrites
+	store *bucket.Memory
+	keys  map[string]*keyWrites
+	// uploading is how much longer the bucket takes to store a file, by its table.
+	uploading map[string]time.Duration
 	processes []*process
 	running   *task
 	history   history
@@ -85,6 +89,8 @@ type Cluster struct {
 	waiting   []*question
 	violation *Violation
 	unchecked bool
+	// mirrored is set while a standby is to get the object of every file.
+	mirrored bool
 	// turning, if set, is told of each turning point.
 	turning func(turningPoint, []*Node)
 }
@@ -200,6 +206,7 @@ const (
 	Disks    = "P6 disks"
 	Restored = "restores"
 	Standby  = "standbys"
+	Undone   = "undos"
 	Liveness = "liveness"
 	Panic    = "panic"
 )

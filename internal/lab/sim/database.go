@@ -28,11 +28,17 @@ const (
 
 var (
 	writtenTables = []string{keptTable, briefTable, looseTable}
-	rolledTables  = []string{keptTable, briefTable}
-	allTables     = append([]string{sumsOf(keptTable), sumsOf(briefTable)}, writtenTables...)
+	allTables     = slices.Concat(targetsOf(lowTiers), targetsOf(upperTiers), writtenTables)
 )
 
 func sumsOf(table string) string { return table + "-sums" }
+
+func targetsOf(tiers []tier) (tables []string) {
+	for _, t := range tiers {
+		tables = append(tables, sumsOf(t.source))
+	}
+	return tables
+}
 
 // row is a point of the simulated database. Values are random, so a row that is lost or counted
 // twice changes its window's sum.
@@ -105,21 +111,26 @@ func (e executor) Rewrite(ctx context.Context, objects model.Objects, inputs []m
 
 func (e executor) Rollup(ctx context.Context, objects model.Objects, task model.RollupTask) (model.Output, error) {
 	rows, err := e.read(ctx, objects, task.Inputs)
-	return rollUp(rows, task.Span), err
+	return e.rollUp(rows, task), err
 }
 
-func rollUp(rows []row, span model.Span) model.Output {
-	return encodeRows(sums(slices.DeleteFunc(rows, func(r row) bool { return !span.Holds(r.Time) })))
+func (e executor) rollUp(rows []row, task model.RollupTask) model.Output {
+	return encodeRows(e.node.c.sums(slices.DeleteFunc(rows, func(r row) bool { return !task.Span.Holds(r.Time) }), task.Window))
 }
 
-// sums returns one row for each window, in order.
-func sums(rows []row) (totals []row) {
-	byWindow := map[int64]uint64{}
-	for _, r := range rows {
-		byWindow[spans.Window(r.Time, int64(window)).Min] += r.Value
+// sums returns one row for each window, in order. With Tiers there is one for each kind, which its lowest bit keeps.
+func (c *Cluster) sums(rows []row, size time.Duration) (totals []row) {
+	var tagBit uint64
+	if c.Tiers {
+		tagBit = 1
 	}
-	for _, start := range slices.Sorted(maps.Keys(byWindow)) {
-		totals = append(totals, row{start, byWindow[start]})
+	bySeries := map[row]uint64{}
+	for _, r := range rows {
+		bySeries[row{spans.Window(r.Time, int64(size)).Min, r.Value & tagBit}] += r.Value &^ tagBit
+	}
+	inOrder := func(a, b row) int { return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Value, b.Value)) }
+	for _, series := range slices.SortedFunc(maps.Keys(bySeries), inOrder) {
+		totals = append(totals, row{series.Time, bySeries[series] | series.Value})
 	}
 	return totals
 }

@@ -19,7 +19,7 @@ import (
 // restored at random instants. A disaster then strikes, and an operator restores beside whatever is left, which stirs
 // meanwhile. In the end all is healed, and every writer must join the restored cluster.
 func ExploreRestore(seed uint64, trace io.Writer, traceMessages bool) Result {
-	s := newScenario(seed, trace, traceMessages)
+	s := newScenario(seed, drawFeatures(seed), trace, traceMessages)
 	defer s.Close()
 	s.large, s.faults = 0, nil
 	for range 2 + s.dice.IntN(5) {

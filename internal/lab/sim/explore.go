@@ -25,6 +25,7 @@ type Result struct {
 // draws its own conditions and a few kinds of fault, which then meet far more often than in one mix.
 type scenario struct {
 	*Cluster
+	features               features
 	faults                 []fault
 	faultGap, longestFault time.Duration
 	// aim is the chance of a fault at each kind of turning point.
@@ -45,6 +46,8 @@ type scenario struct {
 
 	// ruled is set once the policies are, and calm once the faults have stopped.
 	ruled, calm bool
+	// veils is set if the policies can be undone.
+	veils bool
 	// era counts the times that all has been restored, which ends the faults that come and go.
 	era int
 	// offers counts the transfers that faults have yet to ask for.
@@ -58,11 +61,12 @@ type scenario struct {
 
 // Explore runs the scenario of one seed.
 func Explore(seed uint64, trace io.Writer, traceMessages bool) Result {
-	return explore(newScenario(seed, trace, traceMessages))
+	return explore(newScenario(seed, drawFeatures(seed), trace, traceMessages))
 }
 
 func explore(s *scenario) Result {
 	defer s.Close()
+	endStandby := s.keepStandby()
 	s.setPolicies()
 	s.offerLoad()
 	s.operate()
@@ -70,12 +74,19 @@ func explore(s *scenario) Result {
 	if timed && s.chance(0.2) {
 		s.demandSteadyLead()
 	}
+	if s.Tiers && s.chance(0.5) {
+		s.raceTheTiers()
+	}
+	if s.outlastsTheRun() && s.chance(0.5) {
+		s.After(s.around(3*time.Second), s.mistakeRetention)
+	}
 	s.storm()
 	s.demandFounding()
 	if timed {
 		s.demandService()
 	}
 	s.demandRest()
+	endStandby()
 	if timed && endures(s.Seed) {
 		s.demandEndurance()
 		s.demandRest()
@@ -97,7 +108,7 @@ var flows = []voter.Batches{
 	{MessageBytes: 512 << 10, InFlight: 2}, {MessageBytes: 512 << 10, InFlight: 512},
 }
 
-func newScenario(seed uint64, trace io.Writer, traceMessages bool) *scenario {
+func newScenario(seed uint64, f features, trace io.Writer, traceMessages bool) *scenario {
 	dice := rand.New(rand.NewPCG(seed, 0))
 	oneOf := func(choices ...int) int { return choices[dice.IntN(len(choices))] }
 	flow := flows[dice.IntN(len(flows))]
@@ -105,7 +116,7 @@ func newScenario(seed uint64, trace io.Writer, traceMessages bool) *scenario {
 		flow = cramped
 	}
 	cfg := Config{
-		Seed: seed, Trace: trace, TraceMessages: traceMessages, Folds: true,
+		Seed: seed, Trace: trace, TraceMessages: traceMessages, Folds: true, Tiers: f.tiers,
 		Writers: oneOf(1, 2, 2, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 5, 5, 5, 5, 5, 5, oneOf(6, 7, 7)),
 		Readers: oneOf(1, 1, 2), Compactors: oneOf(0, 1, 1, 2),
 		Settings: roster.Settings{Horizon: time.Duration(oneOf(2, 5, 60)) * time.Second, Grace: time.Duration(oneOf(200, 1000)) * time.Millisecond},
@@ -116,10 +127,11 @@ func newScenario(seed uint64, trace io.Writer, traceMessages bool) *scenario {
 		cfg.Settings.Horizon, cfg.Tail, cfg.Batches = roomyHorizon, voter.DefaultTail, voter.Batches{}
 	}
 	cfg.ReaderMemory = int64(oneOf(0, 0, 256, 16<<10)) // The least caches nothing, and a catalog soon outgrows the other.
+	cfg.Settings.UndoWindow = f.undoWindow
 	c := New(cfg)
 	c.Latency, c.Disorder = c.between(100*time.Microsecond, 8*time.Millisecond), pick(c, 0, 0, 0.002, 0.02, 0.1)
 	s := &scenario{
-		Cluster: c, faultGap: c.between(100*time.Millisecond, time.Second), longestFault: c.between(500*time.Millisecond, 6*time.Second),
+		Cluster: c, features: f, faultGap: c.between(100*time.Millisecond, time.Second), longestFault: c.between(500*time.Millisecond, 6*time.Second),
 		pace: c.between(20*time.Millisecond, 150*time.Millisecond), large: pick(c, 0, 0, 0, 0, 0.02),
 		sync: c.between(200*time.Microsecond, 15*time.Millisecond), bucketLatency: c.between(2*time.Millisecond, 60*time.Millisecond),
 		bucketTrouble: pick(c, 0, 0, 0.005, 0.03), thorough: c.chance(0.03),
@@ -132,8 +144,8 @@ func newScenario(seed uint64, trace io.Writer, traceMessages bool) *scenario {
 		s.faults = append(s.faults, pick(c, faults...))
 	}
 	s.restoreAll()
-	c.tracef("scenario", "%d writers, %+v, %+v, %+v, latency %v, disorder %v, sync %v, bucket %v %+v",
-		c.Writers, c.Settings, c.Tail, c.Batches, c.Latency, c.Disorder, s.sync, s.bucketLatency, s.manners)
+	c.tracef("scenario", "%d writers, %+v, %+v, %+v, %+v, latency %v, disorder %v, sync %v, bucket %v %+v",
+		c.Writers, f, c.Settings, c.Tail, c.Batches, c.Latency, c.Disorder, s.sync, s.bucketLatency, s.manners)
 	return s
 }
 

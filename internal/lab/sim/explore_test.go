@@ -42,6 +42,8 @@ var rarePaths = []string{
 	"lands: rollup", "lands: retention", "lands: delete", "lands: compaction", "lands: collection", "lands: sweep", "lands: checkpoint",
 	"a job lands with a copy of its upload", "a window is revised", "an orphan is deleted", "a key is sealed", "an old term's job is settled", "an old term's landing is refused",
 	"412 to an old term's gate", "412 to an ended job's output", "a term finishes an earlier term's fold",
+	"a window is drafted", "a window is made ahead", "late rows are added to a window",
+	"an order is undone", "an undo comes too late", "a retention is undone", "a promotion is rehearsed",
 }
 
 var rareInRestores = []string{

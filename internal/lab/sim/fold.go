@@ -13,9 +13,7 @@ type folder struct {
 	executor executor
 }
 
-func (f folder) BeginFold(model.RollupTask) model.Fold {
-	return &fold{executor: f.executor, rows: map[model.ID][]row{}}
-}
+func (f folder) BeginFold(model.RollupTask) model.Fold { return newFold(f.executor) }
 
 // fold keeps the rows that it has read, and takes Replace at its word. Only one task runs at a time, so it needs no lock.
 type fold struct {
@@ -24,6 +22,8 @@ type fold struct {
 	// term is the one in which it first read a file.
 	term uint64
 }
+
+func newFold(e executor) *fold { return &fold{executor: e, rows: map[model.ID][]row{}} }
 
 func (f *fold) Size() int64 { return int64(1 + len(f.rows)) }
 
@@ -55,10 +55,13 @@ func (f *fold) Finish(ctx context.Context, objects model.Objects, task model.Rol
 	if n := f.executor.node; f.term != 0 && f.term < n.c.View().Position().Term {
 		n.c.note(n.Name, "a term finishes an earlier term's fold")
 	}
+	if n := f.executor.node; n.c.Tiers && slices.ContainsFunc(task.Inputs, n.c.isYetToLand) {
+		n.c.note(n.Name, "a window is made ahead")
+	}
 	if err := f.Add(ctx, objects, task.Inputs...); err != nil {
 		return err
 	}
-	output := rollUp(f.visible(task.Inputs), task.Span)
+	output := f.executor.rollUp(f.visible(task.Inputs), task)
 	if output.Rows == 0 {
 		return nil
 	}

@@ -42,7 +42,10 @@ func (s *scenario) request() {
 		s.After(s.between(time.Second, 8*time.Second), func() { s.send(change, 1) })
 	case die < 92:
 		from := s.trueTime().Add(-s.between(time.Millisecond, 6*window)).UnixNano()
-		s.send(s.deleteRows(keptTable, model.Span{Min: from, Max: from + int64(s.around(window))}, pick(s.Cluster, "", "a", "b")), maxAttempts)
+		s.send(s.deleteRows(s.anyDelete(), model.Span{Min: from, Max: from + int64(s.around(window))}, pick(s.Cluster, "", "a", "b")), maxAttempts)
+		if s.Settings.UndoWindow > 0 && s.chance(0.7) {
+			s.regret()
+		}
 	case s.View() == nil:
 	case die < 98:
 		if files := filesOf(s.View(), looseTable); len(files) > 0 {
@@ -104,19 +107,25 @@ func (s *scenario) insist(newChange func() *Change, next func()) {
 	})
 }
 
-// setPolicies sets retention last, since what expires before there is a rollup is not rolled up.
+// setPolicies sets retention last, since what expires before there is a rollup is not rolled up. With an undo window it may
+// be revocable, and then only hides rows at first.
 func (s *scenario) setPolicies() {
-	rollUp := func(table string) func() *Change {
+	s.veils = s.Settings.UndoWindow > 0 && s.chance(0.5)
+	set := func(table string, policy *logpb.Policy) func() *Change {
 		return func() *Change {
-			return s.setPolicy(table, &logpb.Policy{Kind: jobs.Rollup, Into: sumsOf(table), Window: int64(window)})
+			return s.order(&logpb.Order{Table: table, Revocable: s.veils, Action: &logpb.Order_Set{Set: policy}})
 		}
 	}
-	retain := func() *Change {
-		return s.setPolicy(briefTable, &logpb.Policy{Kind: jobs.Retention, Keep: int64(briefKeep)})
+	var setFrom func(tiers []tier)
+	setFrom = func(tiers []tier) {
+		if len(tiers) == 0 {
+			s.insist(set(briefTable, &logpb.Policy{Kind: jobs.Retention, Keep: int64(briefKeep)}), func() { s.ruled = true })
+			return
+		}
+		rollup := &logpb.Policy{Kind: jobs.Rollup, Into: sumsOf(tiers[0].source), Window: int64(tiers[0].window)}
+		s.insist(set(tiers[0].source, rollup), func() { setFrom(tiers[1:]) })
 	}
-	s.insist(rollUp(keptTable), func() {
-		s.insist(rollUp(briefTable), func() { s.insist(retain, func() { s.ruled = true }) })
-	})
+	setFrom(s.tiers())
 }
 
 // askForAVote has any node propose that a reader or compactor be given a vote.

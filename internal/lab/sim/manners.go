@@ -74,7 +74,7 @@ func (c *Cluster) serveWrite(key, etag string, apply func() error) serving {
 		if _, stands, _ := c.store.Get(context.Background(), key); stands != etag { // An absent key has none.
 			took = 0
 		} else if !strings.HasPrefix(key, model.OwnPrefix) {
-			took += m.Uploading
+			took += m.Uploading + c.uploadingAt(key)
 		}
 		switch {
 		case m.Overlaps && writes.underWay > 0:

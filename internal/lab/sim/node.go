@@ -217,8 +217,10 @@ func (p *process) run() (err error) {
 		Executor: model.StreamerOf(executor{n}), FoldsAll: true,
 		Fenced: func() { c.note(n.Name, "a fenced write is refused") },
 	}
-	if c.Folds {
-		database.Executor = folder{database.Executor, executor{n}}
+	if folds := (folder{database.Executor, executor{n}}); c.Tiers {
+		database.Executor = adder{folds}
+	} else if c.Folds {
+		database.Executor = folds
 	}
 	if p.noExecutor {
 		database.Executor = nil

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
+	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -71,7 +72,7 @@ func (s *scenario) unfinishedWork(written model.Span) string {
 	view := s.View()
 	work, now := view.Jobs(), view.Clock().Now
 	for _, table := range allTables {
-		if t := work.Table(table); t.Rollup != nil && t.Rollup.InputIndex(written) != 0 || len(t.Deletes) > 0 {
+		if t := work.Table(table); t.Rollup != nil && t.Rollup.InputIndex(written) != 0 || slices.ContainsFunc(t.Deletes, s.isOwed) {
 			return fmt.Sprintf("%s waits for a rollup or a delete", table)
 		}
 	}
@@ -83,7 +84,9 @@ func (s *scenario) unfinishedWork(written model.Span) string {
 	switch {
 	case !s.ruled:
 		return "the policies are not set"
-	case len(filesOf(view, briefTable)) > 0:
+	case work.Table(keptTable).Retention != nil:
+		return "a mistaken retention has not been undone"
+	case len(filesOf(view, briefTable)) > 0 && !(s.outlastsTheRun() && s.veils && len(s.visible(view.ForClients(), briefTable)) == 0):
 		return "files have not expired"
 	case work.CollectionLate(view.Clock().Grace, time.Unix(0, now)) > time.Second:
 		return "garbage has not been collected"
@@ -93,6 +96,11 @@ func (s *scenario) unfinishedWork(written model.Span) string {
 		return s.findOrphan()
 	}
 	return ""
+}
+
+// isOwed reports whether a pending delete's rows must go before the run ends.
+func (s *scenario) isOwed(d tables.PendingDelete) bool {
+	return !s.outlastsTheRun() || !slices.ContainsFunc(s.data.mistakes, func(m *mistake) bool { return m.index == d.Index && m.revocable && !m.undone })
 }
 
 // findOrphan spares only the files that left the catalog after its first call, and those for their grace
@@ -121,10 +129,11 @@ func (s *scenario) checkRest() {
 	for _, table := range allTables {
 		s.checkTable(view, table)
 	}
-	for _, table := range rolledTables {
-		got, want := sums(s.visible(view, sumsOf(table))), sums(slices.Collect(maps.Keys(s.data.rows[table])))
+	for _, t := range s.tiers() {
+		raw, _, _ := strings.Cut(t.source, sumsOf(""))
+		got, want := s.sums(s.visible(view, sumsOf(t.source)), t.window), s.sums(slices.Collect(maps.Keys(s.data.rows[raw])), t.window)
 		if !slices.Equal(got, want) {
-			s.violate(Once, "%s holds %v, and its rows add up to %v", sumsOf(table), got, want)
+			s.violate(Once, "%s holds %v, and its rows add up to %v", sumsOf(t.source), got, want)
 		}
 	}
 }

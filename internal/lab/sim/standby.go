@@ -28,13 +28,13 @@ var (
 // and cut off from either bucket. The cluster may then be restored. In the end the standby is promoted, beside a cluster
 // that runs on or after the loss of its region.
 func ExploreStandby(seed uint64, trace io.Writer, traceMessages bool) Result {
-	s := newScenario(seed, trace, traceMessages)
+	s := newScenario(seed, drawFeatures(seed), trace, traceMessages)
 	defer s.Close()
 	s.large, s.faults = 0, nil
 	for range 2 + s.dice.IntN(5) {
 		s.faults = append(s.faults, pick(s.Cluster, faultsBeforeARestore...))
 	}
-	r := &region{scenario: s, store: bucket.NewMemory(s.trueTime), latency: s.between(2*time.Millisecond, 100*time.Millisecond)}
+	r := s.newRegion()
 	s.setPolicies()
 	s.offerLoad()
 	s.operate()
@@ -50,6 +50,8 @@ type region struct {
 	mirrors []*outpost
 	// quiet is set once no more faults strike the mirrors, and loaded while clients write after the storm.
 	quiet, loaded bool
+	// retired is set once no mirror is started again.
+	retired bool
 	// shown is the highest index that the standby has been found to hold.
 	shown uint64
 }
@@ -61,7 +63,36 @@ type outpost struct {
 	lacksPrimary, lacksStandby bool
 }
 
-func (r *region) play() {
+func (s *scenario) newRegion() *region {
+	return &region{scenario: s, store: bucket.NewMemory(s.trueTime), latency: s.between(2*time.Millisecond, 100*time.Millisecond)}
+}
+
+// keepStandby gives any scenario the standby that its seed has drawn. At its end that must catch up, and be fit for a promotion.
+func (s *scenario) keepStandby() (end func()) {
+	if !s.features.standby {
+		return func() {}
+	}
+	s.mirrored, s.large = true, 0
+	r := s.newRegion()
+	r.startMirrors()
+	return func() {
+		r.quiet = true
+		if r.Until(settleWithin, clientPause, r.isAdded) {
+			r.demandCatchingUp()
+		}
+		if r.Err() == nil {
+			r.rehearsePromotion()
+		}
+		r.retired, s.mirrored = true, false
+		for _, m := range r.mirrors {
+			m.kill()
+		}
+		r.Run(time.Second) // Their last requests arrive.
+	}
+}
+
+// startMirrors adds the standby, and has faults strike its one or two mirrors until the region is quiet.
+func (r *region) startMirrors() {
 	r.addStandby()
 	for range pick(r.Cluster, 1, 2) {
 		m := r.newOutpost("mirror")
@@ -69,6 +100,10 @@ func (r *region) play() {
 		r.After(r.between(time.Millisecond, 8*time.Second), func() { r.keepRunning(m) })
 	}
 	r.strikeMirrors()
+}
+
+func (r *region) play() {
+	r.startMirrors()
 	r.storm()
 	r.demandFounding()
 	r.demandAnswer(nil, settleWithin, r.NewWrite)
@@ -169,7 +204,7 @@ func (o *outpost) kill() {
 // keepRunning starts a mirror again whenever it has been killed, as its supervisor does.
 func (r *region) keepRunning(m *outpost) {
 	r.After(r.around(time.Second), func() { r.keepRunning(m) })
-	if m.process != nil || !r.isAdded() {
+	if m.process != nil || r.retired || !r.isAdded() {
 		return
 	}
 	r.run(m, func(cfg mirror.Config) {

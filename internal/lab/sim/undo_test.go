@@ -165,7 +165,9 @@ func TestAMistakeIsUndoneBesideAStandby(t *testing.T) {
 			}
 		}
 		want := maps.Clone(s.data.rows[looseTable])
-		maps.Copy(want, s.data.regretted)
+		for r := range s.data.taken[looseTable] {
+			want[r] = true
+		}
 		rows, err := readRows(t.Context(), store, filesOf(promoted.View(), looseTable))
 		if err != nil || len(rows) != len(want) || slices.ContainsFunc(rows, func(r row) bool { return !want[r] }) {
 			t.Errorf("the promoted cluster shows %d rows of %d: %v", len(rows), len(want), err)
