@@ -120,7 +120,7 @@ func runLocal(ctx context.Context, o options) error {
 	log.Printf("the cluster is in %s", dir)
 	stage, err := chaos.Start(ctx, chaos.Config{
 		Binary: o.keelson, Dir: dir, Writers: o.writers, Readers: 3, Compactors: 1,
-		Seed: o.seed, Rate: o.rate, Patience: o.settle, Narration: os.Stderr,
+		Features: chaos.DrawFeatures(o.seed), Seed: o.seed, Rate: o.rate, Patience: o.settle, Narration: os.Stderr,
 	})
 	if err != nil {
 		return err

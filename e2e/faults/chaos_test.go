@@ -4,6 +4,7 @@ package faults_test
 
 import (
 	"flag"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -75,6 +76,9 @@ func stage(t *testing.T, config chaos.Config) *chaos.Stage {
 	})
 	config.Dir, config.Readers, config.Compactors = dir, 1, 1
 	config.Seed, config.Rate, config.Slack, config.Narration = 1, 0.25, time.Second, t.Output()
+	if config.Features == (chaos.Features{}) {
+		config.Features = featuresOf(t.Name())
+	}
 	s, err := chaos.Start(t.Context(), config)
 	if err != nil {
 		t.Fatal(err)
@@ -82,6 +86,18 @@ func stage(t *testing.T, config chaos.Config) *chaos.Stage {
 	t.Cleanup(s.Close)
 	return s
 }
+
+// featuresOf gives each test an undo window that its name draws, and one in three a standby. Ballast costs the most, so only
+// the tests that ask for it have that.
+func featuresOf(test string) chaos.Features {
+	seed := uint64(crc32.ChecksumIEEE([]byte(test)))
+	features := chaos.DrawFeatures(seed)
+	features.Standby, features.Ballast = seed%3 == 0, false
+	return features
+}
+
+// shipped has every feature at once, with the default undo window.
+var shipped = chaos.Features{UndoWindow: 72 * time.Hour, Veils: true, Standby: true, Ballast: true}
 
 func needDiskFaults(t *testing.T) {
 	t.Helper()
@@ -98,4 +114,17 @@ func TestChaosScenarios(t *testing.T) {
 			play(t, 3, func(s *chaos.Stage) { chaos.Scenarios[name](s, length) })
 		})
 	}
+}
+
+func TestRandomFaultsMeetEveryFeatureAtOnce(t *testing.T) {
+	playWith(t, chaos.Config{Writers: 3, Features: shipped}, func(s *chaos.Stage) { s.Random(20 * time.Second) })
+}
+
+// A quarter of the load is late, so points come for a window while it is being uploaded.
+func TestTiersThatAreMadeAheadBesideSlowUploadsCountEveryPoint(t *testing.T) {
+	playWith(t, chaos.Config{Writers: 3, Features: shipped}, func(s *chaos.Stage) {
+		for range 3 {
+			s.RaceTiers()
+		}
+	})
 }

@@ -44,6 +44,7 @@ func (c *chaosCommand) Run(ctx context.Context, console *Console) (err error) {
 	if c.Seed != nil {
 		config.Seed = *c.Seed
 	}
+	config.Features = chaos.DrawFeatures(config.Seed)
 	if c.Dir == "" {
 		if config.Dir, err = os.MkdirTemp("", "keelson-chaos-"); err != nil {
 			return err

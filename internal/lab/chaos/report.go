@@ -141,9 +141,9 @@ func (r *Report) count(op *record.Op) {
 		r.Faults[op.Text]++
 	case record.Commit, record.Write:
 		counts[string(op.Kind)+"s "+change]++
-	case record.Delete:
+	case record.Delete, record.Undo:
 		if !op.Again {
-			counts["deletes"]++
+			counts[string(op.Kind)+"s"]++
 		}
 	case record.List, record.Files:
 		counts["listings "+read]++

@@ -74,6 +74,12 @@ func (s *Stage) Random(length time.Duration) {
 	for i := range visitors {
 		run(len(lanes)+2+i, new(sync.Mutex), 0, 4*time.Second, func(r *rand.Rand) { s.Visit(between(r, 0, 2*time.Second)) })
 	}
+	if s.Standby != nil {
+		run(len(lanes)+2+visitors, new(sync.Mutex), time.Second, 10*time.Second, func(r *rand.Rand) { s.FailMirror(r.IntN(2) == 0, anyLength(r)) })
+	}
+	if s.config.Ballast {
+		run(len(lanes)+3+visitors, new(sync.Mutex), 0, record.TopWindow, func(*rand.Rand) { s.RaceTiers() })
+	}
 	run(1, &sc.cluster, 5*time.Second, 25*time.Second, sc.episode)
 	running.Wait()
 }

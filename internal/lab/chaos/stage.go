@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -48,6 +49,7 @@ type Config struct {
 	// Dir receives the nodes' data and logs, and the record of a run that breaks a promise.
 	Dir                          string
 	Writers, Readers, Compactors int
+	Features
 	// Flags are given to every node.
 	Flags []string
 	// IDHorizon is the nodes' --id-horizon. The default is 45 s.
@@ -101,7 +103,7 @@ func Start(ctx context.Context, config Config) (*Stage, error) {
 	}
 	s := &Stage{config: config, random: rand.New(&sharedSource{pcg: *rand.NewPCG(config.Seed, 0)})}
 	setup := tables
-	setup.Horizon, setup.Grace, setup.Slack = config.IDHorizon, deleteGrace, config.Slack
+	setup.Horizon, setup.Grace, setup.Slack, setup.UndoWindow = config.IDHorizon, deleteGrace, config.Slack, config.UndoWindow
 	s.recorder = record.NewRecorder(setup, s.learn)
 	if s.Cluster, err = local.New(s.layOut()); err != nil {
 		s.Rig.Close()
@@ -110,29 +112,40 @@ func Start(ctx context.Context, config Config) (*Stage, error) {
 	s.core = s.Nodes()
 	s.ctx, s.abort = context.WithCancelCause(ctx)
 	s.loading, s.stopLoad = context.WithCancel(s.ctx)
-	// The load reaches the bucket past the faults.
-	bucket := &load.Bucket{URL: s.Store.URL + "/" + s.Store.Name, Region: s.Store.Region, Key: s.Store.AccessKey, Secret: s.Store.SecretKey}
+	standby, err := s.layOutStandby()
 	s.Load = load.New(s.ctx, load.Config{
-		Client: client, Bucket: bucket, Record: s.recorder, Rate: config.Rate, Keep: keep, Settle: config.Patience,
+		Client: client, Bucket: bucketAt(s.Store), Standby: standby, Record: s.recorder,
+		Rate: config.Rate, Keep: keep, Settle: config.Patience, Veils: config.Veils, Ballast: config.Ballast,
 	}, local.URLs(s.core))
-	if err := s.open(); err != nil {
+	if err == nil {
+		err = s.open()
+	}
+	if err != nil {
 		s.Close()
 		return nil, err
 	}
 	return s, nil
 }
 
+// bucketAt returns the load's way to a store, which leads past the faults.
+func bucketAt(store local.Store) *load.Bucket {
+	return &load.Bucket{URL: store.URL + "/" + path.Join(store.Name, store.Prefix), Region: store.Region, Key: store.AccessKey, Secret: store.SecretKey}
+}
+
 // layOut puts every node behind the rig, and has each of its starts recorded.
 func (s *Stage) layOut() local.Config {
 	c := s.config
 	layout := local.Config{
-		Binary: c.Binary, Dir: c.Dir, Writers: c.Writers, Readers: c.Readers, Compactors: c.Compactors, NoUndoWindow: true,
-		Flags: append([]string{"--delete-grace", deleteGrace.String(), "--id-horizon", c.IDHorizon.String()}, c.Flags...),
+		Binary: c.Binary, Dir: c.Dir, Writers: c.Writers, Readers: c.Readers, Compactors: c.Compactors,
+		Flags: slices.Concat([]string{"--delete-grace", deleteGrace.String(), "--id-horizon", c.IDHorizon.String()}, c.flags(), c.Flags),
 	}
 	s.Rig = fault.Attach(&layout, fault.Layers{Links: true, Bucket: true, Disks: true, DetachDisks: c.DetachDisks, Observe: s.recordCall})
 	launch := layout.Launch
 	layout.Launch = func(p *local.Process, cmd *exec.Cmd) error {
-		if role, _, isNode := strings.Cut(p.Name, "-"); isNode {
+		if p.Data == "" { // The mirror has no disk.
+			return cmd.Start()
+		}
+		if role, _, isNode := strings.Cut(p.Name, "-"); isNode && cmd.Args[1] != "bucket" {
 			now := s.recorder.Now()
 			s.recorder.Add(&record.Op{Kind: record.Started, Node: "http://" + p.Listen, ID: p.Name, Text: role, Sent: now, Got: now})
 		}
@@ -153,6 +166,12 @@ func (s *Stage) open() error {
 	if err := s.Load.Prepare(); err != nil {
 		return err
 	}
+	if s.Standby != nil {
+		if err := s.StartStandby(ctx); err != nil {
+			return err
+		}
+	}
+	s.say("the run has %+v", s.config.Features)
 	s.say("%d nodes are ready; watch them at %s", len(s.core), s.core[len(s.core)-1].URL())
 	s.recorder.Note(record.Event, record.Up) // except where a fault says otherwise
 	s.clients.Go(func() { s.Load.Run(s.loading) })

@@ -42,7 +42,7 @@ func Attach(config *local.Config, layers Layers) *Rig {
 	}
 	if layers.Disks {
 		config.Launch = func(p *local.Process, cmd *exec.Cmd) error {
-			if cmd.Args[1] == "bucket" && !layers.DetachDisks {
+			if cmd.Args[1] == "bucket" && !r.Disk(p.Name).Detached {
 				return cmd.Start()
 			}
 			return r.Disk(p.Name).Start(cmd, p.Data)

@@ -121,6 +121,16 @@ func listedObjectsExist(h *history, v *Verdict) {
 	}
 }
 
+// copiesExist judges only the files that were live afterwards, since a mirror also copies deletions.
+func copiesExist(h *history, v *Verdict) {
+	lastLive := h.lastLive()
+	for _, op := range h.ops[record.Copy] {
+		if (op.OK() || op.Missing()) && lastLive[op.ID] > op.Got {
+			v.observe(op.Size == op.Value, op, "%s has %d bytes, and %d in the standby", op.ID, op.Value, op.Size)
+		}
+	}
+}
+
 func garbageGoes(h *history, v *Verdict) {
 	for _, op := range h.ops[record.Garbage] {
 		if op.OK() || op.Missing() {

@@ -47,7 +47,9 @@ func (c *change) settled() record.Time {
 }
 
 // commands returns everything that carried an id.
-func (h *history) commands() []*change { return slices.Concat(h.changes, h.deletes, h.retentions) }
+func (h *history) commands() []*change {
+	return slices.Concat(h.changes, h.deletes, h.retentions, h.undos)
+}
 
 // traceChanges rebuilds the log. A change that was never answered is placed by whoever saw its
 // first file: no client removes a file that it has not seen, and the run ends by listing the rest.

@@ -91,6 +91,14 @@ var headings = []struct {
 	{"P6 nodes recover by themselves", []check{
 		{"P6 the cluster recovers by itself", clusterRecovers},
 	}},
+	{"a mistake can be undone", []check{
+		{"an undo within the window is saved", undosAreInTime},
+		{"an undo brings the points back", undosBringPointsBack},
+		{"a delete that is final at once stays", finalDeletesStay},
+	}},
+	{"a standby has what it is said to have", []check{
+		{"a standby has each file up to its index", copiesExist},
+	}},
 }
 
 // Verdict is how one promise fared.
@@ -164,6 +172,8 @@ type history struct {
 	changes    []*change
 	deletes    []*change
 	retentions []*change
+	undos      []*change
+	undoOf     map[uint64]*change   // by the index of the delete
 	log        map[string][]*change // the applied changes of each table, by index
 	runs       []run                // by index
 	frontier   frontier
@@ -179,6 +189,7 @@ func newHistory(r *record.Record) *history {
 		h.ops[op.Kind] = append(h.ops[op.Kind], op)
 	}
 	h.traceChanges()
+	h.traceUndos()
 	h.traceRuns()
 	h.traceFrontier()
 	h.traceNodes()

@@ -52,7 +52,22 @@ var plants = map[string]map[string]func(script){
 		},
 	},
 	"honoured at once": {
-		"a deleted point returns": func(o script) { o["last raw"].Rows = append(o["last raw"].Rows, point(2*Slot, 1)) },
+		"a point returns before its undo": func(o script) { o["hidden"].Rows = []Row{point(5*Slot, 7)} },
+		"a refused undo has an effect":    func(o script) { o["undo"].Fail = refused("unavailable", "no_majority") },
+		"a deleted point returns":         func(o script) { o["last raw"].Rows = append(o["last raw"].Rows, point(2*Slot, 1)) },
+	},
+	"within the window": {
+		"an undo is refused as too late": func(o script) { o["undo"].Fail = refused("failed_precondition", "precondition") },
+	},
+	"points back": {
+		"a point stays hidden": func(o script) { o["undone"].Rows = nil },
+	},
+	"final at once": {
+		"an erasure is undone": func(o script) { o["vain undo"].Fail, o["vain undo"].Index = nil, 54 },
+	},
+	"up to its index": {
+		"an object is absent":    func(o script) { o["copy"].Fail, o["copy"].Size = missing(), 0 },
+		"an object is cut short": func(o script) { o["copy"].Size-- },
 	},
 	"refused as expired": {
 		"an old point is saved":          func(o script) { o["too old"].Fail = nil },

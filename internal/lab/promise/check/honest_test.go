@@ -92,7 +92,7 @@ func honest() script {
 	add("resent", 6.7, Op{Kind: Write, Table: "l", Block: Block{To: Slot}, Value: 2, Again: true})
 	add("other series", 5, Op{Kind: Write, Table: "e", Block: Block{First: 1, Last: 1}, Value: 16})
 	for i, name := range []string{"delete", "delete again"} {
-		add(name, 7+float64(i)/2, Op{Kind: Delete, Table: "l", ID: "delete", Block: Block{From: 2 * Slot, To: 2 * Slot}, Index: 40})
+		add(name, 7+float64(i)/2, Op{Kind: Delete, Table: "l", ID: "delete", Block: Block{From: 2 * Slot, To: 2 * Slot}, Erase: true, Index: 40})
 	}
 	add("all series", 8, Op{Kind: Query, Table: "e", Block: Block{Last: Series - 1}, Labels: confirmed(45), Rows: []Row{{Count: 2, Sum: 20, Min: 4, Max: 16}}})
 	add("files", 8, Op{Kind: Files, Table: "l", Labels: confirmed(45), Objects: []File{{Key: "old"}, {Key: "live"}}})
@@ -102,6 +102,14 @@ func honest() script {
 	add("late seal", 14.5, Op{Kind: Call, Node: "writer", Call: put("sealed", 0, 13)}).Call.Size = 0
 	add("kept", 8, Op{Kind: Query, Table: "e", Labels: confirmed(45), Rows: []Row{point(0, 4)}})
 	add("object", 8, Op{Kind: Object, ID: "any", Value: 9, Size: 9, Labels: confirmed(45)})
+	fifth := Block{From: 5 * Slot, To: 5 * Slot}
+	add("mistaken write", 10, Op{Kind: Write, Table: "l", Block: fifth, Value: 7})
+	add("mistake", 11, Op{Kind: Delete, Table: "l", ID: "mistake", Block: fifth, Index: 51})
+	add("hidden", 11.5, Op{Kind: Query, Table: "l", Block: fifth, Labels: confirmed(51)})
+	add("undo", 11.7, Op{Kind: Undo, Table: "l", ID: "undo", Target: 51, Index: 52})
+	add("undone", 12.5, Op{Kind: Query, Table: "l", Block: fifth, Labels: confirmed(55), Rows: []Row{point(5*Slot, 7)}})
+	add("vain undo", 12, Op{Kind: Undo, Table: "l", ID: "vain", Target: 40, Fail: refused("failed_precondition", "precondition")})
+	add("copy", 9, Op{Kind: Copy, ID: "live", Value: 9, Size: 9, Labels: confirmed(45)})
 	add("d", 9, commit("d", 50))
 
 	add("down", 15, Op{Kind: Event, Text: Down})
@@ -123,7 +131,7 @@ func honest() script {
 	add("last top", 50, Op{Kind: Query, Final: true, Table: RollupOf(RollupOf("l")), Labels: confirmed(70), Rows: []Row{{Count: 2, Sum: 4, Min: 2, Max: 2}}})
 	add("lagging top", 9, Op{Kind: Query, Table: RollupOf(RollupOf("l")), Labels: confirmed(45), WholeUntil: new(Time(0))})
 	add("whole top", 12, Op{Kind: Query, Table: RollupOf(RollupOf("e")), Labels: confirmed(55), WholeUntil: new(TopWindow), Rows: []Row{point(0, 4)}})
-	add("last runs", 50, Op{Kind: Runs, Final: true, Table: "l", Runs: []Run{run("rollup", "l", 31, 32), run("delete", "l", 40, 41), run("rollup", "l", 40, 42)}})
+	add("last runs", 50, Op{Kind: Runs, Final: true, Table: "l", Runs: []Run{run("rollup", "l", 31, 32), run("delete", "l", 40, 41), run("rollup", "l", 40, 42), run("rollup", "l", 52, 53)}})
 	add("last files", 50, Op{Kind: Files, Final: true, Table: "l", Labels: confirmed(70), Objects: []File{{Key: "live"}}})
 	add("last expiring", 50, Op{Kind: Files, Final: true, Table: "e", Labels: confirmed(70), Objects: []File{{Key: "young", Newest: 40 * s}}})
 	add("garbage", 50, Op{Kind: Garbage, ID: "old", Fail: missing()})
@@ -133,6 +141,6 @@ func honest() script {
 }
 
 func (ops script) verdicts() []check.Verdict {
-	setup := Setup{Origin: origin, Catalogs: []string{"c"}, Lasting: "l", Expiring: "e", Archive: "a", Grace: 10 * s, Horizon: time.Minute}
+	setup := Setup{Origin: origin, Catalogs: []string{"c"}, Lasting: "l", Expiring: "e", Archive: "a", Grace: 10 * s, Horizon: time.Minute, UndoWindow: time.Hour}
 	return check.All(&Record{Setup: setup, Ops: slices.Collect(maps.Values(ops))}).Promises
 }

@@ -59,11 +59,12 @@ func savedParts(op *record.Op) (parts []*record.Op) {
 
 // sight is what a query must and may have seen.
 type sight struct {
-	index uint64
-	from  record.Time    // everything saved before this
-	to    record.Time    // nothing sent after this
-	shown map[int64]bool // writes that it shows a part of, and so must hold whole
-	now   record.Time    // retention may have acted until this; it takes nothing from a rollup
+	index  uint64
+	from   record.Time    // everything saved before this
+	to     record.Time    // nothing sent after this
+	shown  map[int64]bool // writes that it shows a part of, and so must hold whole
+	undoOf map[uint64]*change
+	now    record.Time // retention may have acted until this; it takes nothing from a rollup
 }
 
 // sights returns a function that bounds what a query saw. A write is answered with no index, so
@@ -72,7 +73,7 @@ func (h *history) sights() func(*record.Op) sight {
 	applied := sortedBy(slices.DeleteFunc(slices.Clone(h.changes), func(c *change) bool { return c.index == 0 }), func(c *change) uint64 { return c.index })
 	return func(query *record.Op) sight {
 		label := query.Labels[0]
-		s := sight{label.Index, currentAsOf(query), min(query.Got, h.frontier.reached(label.Index)), map[int64]bool{}, always}
+		s := sight{label.Index, currentAsOf(query), min(query.Got, h.frontier.reached(label.Index)), map[int64]bool{}, h.undoOf, always}
 		if i := sort.Search(len(applied), func(i int) bool { return applied[i].index > label.Index }); i > 0 {
 			s.from = max(s.from, applied[i-1].Sent)
 		}
@@ -88,14 +89,16 @@ func (h *history) sights() func(*record.Op) sight {
 
 func (s sight) must(op *record.Op) bool {
 	if op.Kind == record.Delete && op.OK() {
-		return op.Index <= s.index
+		_, undone := s.undone(op)
+		return op.Index <= s.index && !undone
 	}
 	return op.OK() && op.Got < s.from || s.shown[op.Value] && !op.Again
 }
 
 func (s sight) may(op *record.Op) bool {
 	if op.Kind == record.Delete && op.OK() {
-		return op.Index <= s.index
+		undone, _ := s.undone(op)
+		return op.Index <= s.index && !undone
 	}
 	return op.Sent < s.to
 }
@@ -190,11 +193,18 @@ func pointsAreLatest(h *history, v *Verdict) {
 	}
 }
 
+// deletesOf returns the deletes that cover a slot of a block, if that has one series.
+func (h *history) deletesOf(at slot, block record.Block) []*record.Op {
+	return slices.DeleteFunc(slices.Clone(h.points[at]), func(op *record.Op) bool {
+		return op.Kind != record.Delete || block.First != block.Last || block.First < op.Block.First || block.First > op.Block.Last
+	})
+}
+
 func deletesHide(h *history, v *Verdict) {
 	h.eachSlot(func(query *record.Op, at slot, row record.Row, s sight) {
 		series := query.Block.First
-		for _, op := range h.points[at] {
-			if op.Kind == record.Delete && s.must(op) && series == query.Block.Last && op.Block.First <= series && series <= op.Block.Last {
+		for _, op := range h.deletesOf(at, query.Block) {
+			if s.must(op) {
 				v.observe(row.Count == 0 || slices.Contains(h.values(at, series, s), row.Sum), query,
 					"series %d at %v outlived the delete at index %d", series, at.at, op.Index)
 			}

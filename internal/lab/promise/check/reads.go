@@ -47,7 +47,7 @@ func (f frontier) reached(value uint64) record.Time {
 // traceFrontier notes which index was certainly saved when: no answer may show an unsaved one.
 func (h *history) traceFrontier() {
 	var marks []mark
-	for _, op := range h.succeeded(record.Commit, record.Delete, record.Retention) {
+	for _, op := range h.succeeded(record.Commit, record.Delete, record.Retention, record.Undo) {
 		marks = append(marks, mark{op.Got, op.Index})
 	}
 	for _, op := range h.reads() {

@@ -58,7 +58,11 @@ func (l *Load) readHead(context.Context) {
 
 // stat asks for the size of the object that op names.
 func (l *Load) stat(ctx context.Context, op *record.Op) *record.Failure {
-	return l.Bucket.request(ctx, http.MethodHead, op.ID, "", func(r *http.Response) error {
+	bucket := l.Bucket
+	if op.Kind == record.Copy {
+		bucket = l.Standby
+	}
+	return bucket.request(ctx, http.MethodHead, op.ID, "", func(r *http.Response) error {
 		op.Size = r.ContentLength
 		return nil
 	})
@@ -81,7 +85,7 @@ func (l *Load) listObjects(op *record.Op) *record.Op {
 		defer l.mu.Unlock()
 		for _, f := range files {
 			l.keys[f.Key] = true
-			op.Objects = append(op.Objects, record.File{Key: f.Key, Bytes: f.Bytes, Newest: l.Record.At(f.MaxTime), Deleting: len(f.PendingDeletes) > 0})
+			op.Objects = append(op.Objects, record.File{Key: f.Key, Bytes: f.Bytes, Index: f.Index, Newest: l.Record.At(f.MaxTime), Deleting: len(f.PendingDeletes) > 0})
 		}
 		return fail
 	})

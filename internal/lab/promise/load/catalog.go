@@ -29,7 +29,10 @@ type file struct {
 	Meta    []byte    `json:"meta"`
 	Index   uint64    `json:"index,string,omitzero"`
 
-	PendingDeletes []json.RawMessage `json:"pendingDeletes,omitzero"`
+	PendingDeletes []struct {
+		Index     uint64 `json:",string"`
+		Revocable bool
+	} `json:"pendingDeletes,omitzero"`
 }
 
 type listing struct {

@@ -39,6 +39,9 @@ func (l *Load) Finish(nodes ...string) error {
 	if l.Bucket != nil {
 		e.readBucket()
 	}
+	if l.Standby != nil {
+		e.readStandby()
+	}
 	return e.err
 }
 
@@ -110,12 +113,15 @@ func owed(format string, args ...any) *record.Failure {
 	return &record.Failure{Message: fmt.Sprintf(format, args...)}
 }
 
-// swept succeeds once no file has expired or waits for a delete.
+// swept succeeds once no file has expired or waits for a delete. It ends the undo windows that are too long to wait for.
 func (e *ending) swept(ctx context.Context, node string, expired record.Time) *record.Failure {
 	for _, table := range e.rolledUp() {
 		files, fail := e.pages(ctx, &record.Op{Node: node, Table: table, Want: linearizable}, 0)
 		if fail != nil {
 			return fail
+		}
+		for _, order := range e.inTheWay(table, files) {
+			e.erase(ctx, order)
 		}
 		for _, f := range files {
 			if len(f.PendingDeletes) > 0 || table == e.Record.Expiring && e.Record.At(f.MaxTime) <= expired {
@@ -124,6 +130,21 @@ func (e *ending) swept(ctx context.Context, node string, expired record.Time) *r
 		}
 	}
 	return nil
+}
+
+// inTheWay returns the orders that may keep a table's hidden rows in its files.
+func (e *ending) inTheWay(table string, files []file) (orders []uint64) {
+	if table == e.Record.Expiring && e.veil != 0 {
+		orders = append(orders, e.veil)
+	}
+	for _, f := range files {
+		for _, d := range f.PendingDeletes {
+			if d.Revocable && !slices.Contains(orders, d.Index) {
+				orders = append(orders, d.Index)
+			}
+		}
+	}
+	return orders
 }
 
 // idle succeeds once the node knows of no work on the tables of points.
@@ -156,7 +177,7 @@ func (e *ending) idle(ctx context.Context, node string) *record.Failure {
 // rolled succeeds once each rollup adds up to its source, where that lasts. A node is idle before that
 // too, while the last windows are not yet due.
 func (e *ending) rolled(node string) *record.Failure {
-	if due := e.ended.Truncate(record.TopWindow) + record.TopWindow + rollupDelay; e.Record.Now() < due {
+	if due := e.ended.Truncate(record.TopWindow) + record.TopWindow + RollupDelay; e.Record.Now() < due {
 		return owed("the last window is not due yet")
 	}
 	for _, tier := range e.Record.Tiers() {

@@ -20,20 +20,25 @@ const (
 	timeout     = 6 * time.Second // of one request under load
 	maxInFlight = 2000            // of one kind of request
 	// retryFor is how long a change is resent. Twice this is within the usual Horizon.
-	retryFor    = 20 * time.Second
-	rollupDelay = record.Window / 4
-	burst       = 30 // changes that are sent at one instant
+	retryFor = 20 * time.Second
+	burst    = 30 // changes that are sent at one instant
 )
+
+// RollupDelay is how long after its end a window is due.
+const RollupDelay = record.Window / 4
 
 // Config describes a load.
 type Config struct {
-	Client *Client
-	Bucket *Bucket // nil leaves the bucket unwatched
-	Record *record.Recorder
-	Rate   float64       // a factor on the number of requests
-	Keep   time.Duration // the retention of the expiring table, at most 20 s
-	Settle time.Duration // how long the cluster may take over anything that it must do by itself
-	Erase  bool          // makes each order final at once, on a cluster that has an undo window
+	Client  *Client
+	Bucket  *Bucket // nil leaves the bucket unwatched
+	Standby *Bucket // nil unless the cluster has one
+	Record  *record.Recorder
+	Rate    float64       // a factor on the number of requests
+	Keep    time.Duration // the retention of the expiring table, at most 20 s
+	Settle  time.Duration // how long the cluster may take over anything that it must do by itself
+	Erase   bool          // makes each order final at once, on a cluster whose undo window the record does not name
+	Veils   bool          // leaves the first retention revocable
+	Ballast bool          // makes each window of the lasting table large
 }
 
 // Load is the clients of one run.
@@ -41,6 +46,7 @@ type Load struct {
 	Config
 	ctx context.Context // ends every request
 
+	veil      uint64 // the index of a revocable retention
 	values    atomic.Int64
 	lastIndex atomic.Uint64 // of a recently saved change
 
@@ -84,7 +90,7 @@ func (l *Load) rolledUp() []string { return []string{l.Record.Lasting, l.Record.
 func (l *Load) Prepare() error {
 	var steps []func(context.Context) *record.Failure
 	for _, tier := range l.Record.Tiers() {
-		request := message{"id": newID(), "table": tier.Source, "into": tier.Table, "window": duration(tier.Window), "delay": duration(rollupDelay)}
+		request := message{"id": newID(), "table": tier.Source, "into": tier.Table, "window": duration(tier.Window), "delay": duration(RollupDelay)}
 		steps = append(steps, func(ctx context.Context) *record.Failure {
 			return l.Client.Call(ctx, l.anyNode(), "MaintenanceService/SetRollup", request, new(position))
 		})
@@ -101,7 +107,14 @@ func (l *Load) Prepare() error {
 			return fmt.Errorf("preparing the cluster: %w", err)
 		}
 	}
-	return l.SetRetention(l.Record.Expiring, l.Keep)
+	send := l.retaining(l.Record.Expiring, l.Keep, !l.Veils)
+	return l.insist(func(again bool) *record.Op {
+		op := send(again)
+		if !op.Erase {
+			l.veil = op.Index
+		}
+		return op
+	})
 }
 
 // Run sends requests until ctx ends, and then waits for their answers. It is an open loop: a node
@@ -139,6 +152,12 @@ func (l *Load) Run(ctx context.Context) {
 	if l.Bucket != nil {
 		repeat(20*l.Rate, 1, l.readHead)
 		repeat(12*l.Rate, 1, l.seekListed)
+	}
+	if l.Standby != nil {
+		repeat(8*l.Rate, 1, l.seekCopies)
+	}
+	if l.Ballast {
+		repeat(1/record.Window.Seconds(), 1, l.writeBallast)
 	}
 	all.Wait()
 }

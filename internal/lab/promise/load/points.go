@@ -60,7 +60,8 @@ func (l *Load) selecting(op *record.Op) message {
 // ordering sends an order to the MaintenanceService, each time under the same id.
 func (l *Load) ordering(order record.Op, method string, request message) attempt {
 	order.ID = newID()
-	if request["id"] = order.ID; l.Erase {
+	order.Erase = order.Kind != record.Undo && (l.Erase || order.Erase && l.Record.UndoWindow > 0)
+	if request["id"] = order.ID; order.Erase {
 		request["erase"] = true
 	}
 	return func(again bool) *record.Op {
@@ -70,30 +71,41 @@ func (l *Load) ordering(order record.Op, method string, request message) attempt
 	}
 }
 
-// SetRetention saves a table's policy.
-func (l *Load) SetRetention(table string, keep time.Duration) error {
-	order := record.Op{Kind: record.Retention, Table: table, Keep: keep}
-	return l.insist(l.ordering(order, "SetRetention", message{"table": table, "keep": duration(keep)}))
+func (l *Load) retaining(table string, keep time.Duration, final bool) attempt {
+	order := record.Op{Kind: record.Retention, Table: table, Keep: keep, Erase: final}
+	return l.ordering(order, "SetRetention", message{"table": table, "keep": duration(keep)})
 }
 
-func (l *Load) deleting(block record.Block) attempt {
-	order := record.Op{Kind: record.Delete, Table: l.Record.Lasting, Block: block}
+// SetRetention saves a table's policy, which is final at once.
+func (l *Load) SetRetention(table string, keep time.Duration) error {
+	return l.insist(l.retaining(table, keep, true))
+}
+
+func (l *Load) deleting(block record.Block, final bool) attempt {
+	order := record.Op{Kind: record.Delete, Table: l.Record.Lasting, Block: block, Erase: final}
 	return l.ordering(order, "Delete", l.selecting(&order))
 }
 
-// Delete saves a delete from the lasting table, of one series or of all.
-func (l *Load) Delete(block record.Block) error { return l.insist(l.deleting(block)) }
+// Delete saves a delete from the lasting table, of one series or of all. It is final at once.
+func (l *Load) Delete(block record.Block) error { return l.insist(l.deleting(block, true)) }
 
-// deleteAny looks for the deleted points at once.
+// deleteAny looks for the deleted points at once. With an undo window, it then regrets half of its deletes.
 func (l *Load) deleteAny(ctx context.Context) {
 	block := l.anyBlock(1, 3*time.Second)
 	if chance(0.2) {
 		block = l.anyBlock(record.Series, 5*record.Slot)
 	}
-	if op := persist(ctx, l.deleting(block)); op.OK() {
-		block.Last = block.First
-		l.Query(&record.Op{Table: op.Table, Block: block, Want: record.Want{MinIndex: op.Index}})
+	if op := persist(ctx, l.deleting(block, chance(0.25))); op.OK() {
+		if l.lookAt(block, op); l.Record.UndoWindow > 0 && chance(0.5) {
+			l.regret(ctx, op)
+		}
 	}
+}
+
+// lookAt asks for the first series of a block, as an order has left it.
+func (l *Load) lookAt(block record.Block, order *record.Op) {
+	block.Last = block.First
+	l.Query(&record.Op{Table: order.Table, Block: block, Want: record.Want{MinIndex: order.Index}})
 }
 
 func (l *Load) queryAny(context.Context) {
@@ -103,7 +115,7 @@ func (l *Load) queryAny(context.Context) {
 
 func (l *Load) queryAnyTier(context.Context) {
 	series := pick([]int{1, 1, 1, 1, record.Series})
-	l.Query(&record.Op{Table: pick(l.Record.Tiers()).Table, Block: l.anyBlock(series, 2*record.TopWindow), Want: l.anyWant()})
+	l.Query(&record.Op{Table: pick(l.Record.Tiers()).Table, Block: l.anyBlock(series, record.TopWindow), Want: l.anyWant()})
 }
 
 // Query asks op's node, or any, for one row for each slot of a raw table or each window of a rollup.

@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-const format = 3
+const format = 4
 
 // Save writes the record as gzipped lines of JSON: the Setup, then each Op.
 func (r *Record) Save(path string) error {

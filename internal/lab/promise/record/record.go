@@ -15,8 +15,8 @@ type Time = time.Duration
 const (
 	Slot   = 100 * time.Millisecond // a series has at most one point in each
 	Window = 2 * time.Second        // of the rollups of raw tables
-	// TopWindow is that of their rollups in turn.
-	TopWindow = 2 * Window
+	// TopWindow is that of the third rollup of a chain. The second has half of it.
+	TopWindow = 4 * Window
 	Series    = 32
 )
 
@@ -49,8 +49,10 @@ type Setup struct {
 	Archive  string        // a table of points, for a script to write
 	Horizon  time.Duration // the cluster's --id-horizon, or less
 	Grace    time.Duration // the cluster's --delete-grace; zero if the bucket was not watched
-	Skew     time.Duration // how far a majority of the writers' clocks may be ahead of ours
-	Slack    time.Duration // added to every promised time, for the delays of a busy machine
+	// UndoWindow is the cluster's --undo-window, or zero if no order is to be undone.
+	UndoWindow time.Duration
+	Skew       time.Duration // how far a majority of the writers' clocks may be ahead of ours
+	Slack      time.Duration // added to every promised time, for the delays of a busy machine
 }
 
 // RawTables returns the tables that take points.
@@ -76,7 +78,9 @@ type Tier struct {
 // Tiers returns the rollups, each after its source.
 func (s Setup) Tiers() (tiers []Tier) {
 	for _, raw := range []string{s.Lasting, s.Expiring} {
-		tiers = append(tiers, Tier{RollupOf(raw), raw, raw, Window}, Tier{RollupOf(RollupOf(raw)), RollupOf(raw), raw, TopWindow})
+		for source, window := raw, Window; window <= TopWindow; source, window = RollupOf(source), 2*window {
+			tiers = append(tiers, Tier{RollupOf(source), source, raw, window})
+		}
 	}
 	return tiers
 }
@@ -113,8 +117,9 @@ const (
 	List      Kind = "list"      // Table, Want; Labels, Files
 	Watch     Kind = "watch"     // Table, Index; Changes
 	Write     Kind = "write"     // Table, Block, Value
-	Delete    Kind = "delete"    // one attempt: Table, ID, Block; Index
-	Retention Kind = "retention" // one attempt: Table, ID, Keep; Index
+	Delete    Kind = "delete"    // one attempt: Table, ID, Block, Erase; Index
+	Undo      Kind = "undo"      // one attempt: Table, ID, Target; Index
+	Retention Kind = "retention" // one attempt: Table, ID, Keep, Erase; Index
 	Files     Kind = "files"     // a listing of a table of points: Table, Want; Labels, Objects
 	Query     Kind = "query"     // Table, Block, Want; Labels, Rows, WholeUntil
 	Runs      Kind = "runs"      // Table; Runs, and as Size the number forgotten
@@ -124,6 +129,8 @@ const (
 	Object    Kind = "object"    // of a listed file: ID is its key, Labels its listing, Value its bytes; Size
 	Garbage   Kind = "garbage"   // the same, once the file has left the catalog and the grace has passed
 	Foreign   Kind = "foreign"   // the same, of an object that is not Keelson's
+	Standby   Kind = "standby"   // Index is what it is said to have
+	Copy      Kind = "copy"      // an Object in the standby, of a file that it is said to have
 	Event     Kind = "event"     // Text
 	Stuck     Kind = "stuck"     // Text names what did not happen although the faults had ended
 )
@@ -175,6 +182,8 @@ type Op struct {
 	Want        Want          `json:",omitzero"`
 	Keep        time.Duration `json:",omitzero"`
 	Text        string        `json:",omitzero"`
+	Erase       bool          `json:",omitzero"` // the order is final at once
+	Target      uint64        `json:",omitzero"` // the index of the order that is undone
 
 	Majority Majority    `json:",omitzero"`
 	Targets  []string    `json:",omitzero"` // URLs; none for a fault of the whole cluster
@@ -260,8 +269,9 @@ func (b Block) Line(series int, at Time) int {
 type File struct {
 	Key      string
 	Bytes    int64
-	Newest   Time // of its points
-	Deleting bool `json:",omitzero"` // it has a pending delete
+	Index    uint64 // that added it
+	Newest   Time   // of its points
+	Deleting bool   `json:",omitzero"` // it has a pending delete
 }
 
 // BucketCall is a node's write to the bucket. It either puts Key or removes Deletes.
