@@ -34,6 +34,9 @@ var essentialPlants = []plant{
 	{"a mirror that writes a segment before its objects", Standby, nil, []edit{
 		{"mirror/mirror.go", "m.carry(ctx); !whole {", "m.carry(ctx); !whole && m.end.Number == 0 {"},
 	}},
+	{"a top tier that lands with the sums of a job that never landed", Once, nil, []edit{
+		{"maintenance/fold_chain.go", "bytes.Equal(last.job, outputs.job)", "true"},
+	}},
 	{"a successor that takes its fold to be current", Once, nil, []edit{
 		{"maintenance/fold_job.go", "	f.catchUp(view)\n	f.takeComing(view)", "if f.trail != nil && f.task.Budget.Files < int(view.Position().Term) { " +
 			"task.Inputs = f.listing(f.trail.view) }\nf.catchUp(view)\nf.takeComing(view)"},

@@ -102,7 +102,7 @@ func honest() script {
 	add("late seal", 14.5, Op{Kind: Call, Node: "writer", Call: put("sealed", 0, 13)}).Call.Size = 0
 	add("kept", 8, Op{Kind: Query, Table: "e", Labels: confirmed(45), Rows: []Row{point(0, 4)}})
 	add("object", 8, Op{Kind: Object, ID: "any", Value: 9, Size: 9, Labels: confirmed(45)})
-	fifth := Block{From: 5 * Slot, To: 5 * Slot}
+	fifth := Block{First: 3, Last: 3, From: 5 * Slot, To: 5 * Slot}
 	add("mistaken write", 10, Op{Kind: Write, Table: "l", Block: fifth, Value: 7})
 	add("mistake", 11, Op{Kind: Delete, Table: "l", ID: "mistake", Block: fifth, Index: 51})
 	add("hidden", 11.5, Op{Kind: Query, Table: "l", Block: fifth, Labels: confirmed(51)})

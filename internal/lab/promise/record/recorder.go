@@ -7,7 +7,7 @@ import (
 )
 
 // past is how long before a run its clock starts, so that late points have a positive time too.
-const past = time.Minute
+const past = 8 * TopWindow
 
 // Recorder collects the ops of a run. It is safe for concurrent use.
 type Recorder struct {
