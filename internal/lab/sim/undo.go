@@ -72,6 +72,7 @@ func (c *Cluster) NewUndo(index uint64) *Change {
 	change.refused = func(err error) {
 		switch age := c.now - m.at; {
 		case !m.revocable || m.undone:
+		case change.ID.Timestamp().UnixNano() > c.View().Clock().Wall+int64(time.Minute): // No command may have such an id.
 		case age < c.Settings.UndoWindow:
 			c.violate(Undone, "the undo of the order at %d was refused after %v: %v", index, age, err)
 		default:
