@@ -321,6 +321,31 @@ func TestANewWriterLeavesTheArchiveToOneThatHasItsEntries(t *testing.T) {
 	equal(t, "the times that it resumed", s.Reached["the archive resumes from a checkpoint"], 0)
 }
 
+// The archive then goes on from a checkpoint. Neither an undo nor a restore needs the entries that it has leapt over.
+func TestAMistakeIsUndoneThoughAMajorityOfNewWritersLeavesAGapInTheArchive(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	s, leader, followers := start(t, sim.Config{Writers: 3, Tail: voter.DefaultTail, Settings: roster.Settings{Grace: time.Hour, UndoWindow: time.Hour}})
+	for range 8 {
+		s.Send(leader, s.NewWrite()).Succeeds(time.Second)
+	}
+	mistake := s.Send(leader, s.NewMistake()).Succeeds(time.Second).Index
+	denyArchive(true, s.Nodes...)
+	for _, n := range followers {
+		n.Wipe()
+		n.Start()
+		s.Run(20 * time.Second)
+	}
+	s.Run(30 * time.Second) // A checkpoint lands.
+	denyArchive(false, followers...)
+	s.Run(10 * time.Second)
+	denyArchive(false, s.Nodes...)
+	s.Send(s.Leader(), s.NewUndo(mistake)).Succeeds(timers.ArchiveAnswer)
+	s.Rehearse()
+	equal(t, "the times that it resumed", s.Reached["the archive resumes from a checkpoint"], 1)
+	equal(t, "the restores", s.Reached["a restore is rehearsed"], 1)
+}
+
 func archivedOrders(t *testing.T, s *sim.Script) (indexes []uint64) {
 	t.Helper()
 	for segment, err := range s.Chain().ReadEach(t.Context(), slices.Values(segments(t, s))) {

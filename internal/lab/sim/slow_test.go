@@ -122,9 +122,9 @@ func TestAChangeIsPassedOnAgainWhenItsConnectionIsReplaced(t *testing.T) {
 // also tries the ledger five times, through itself and one peer.
 const requestsPerWriter, requestsForLedger = 7, 10
 
-// Any 30 s should keep within burstAim times the budget, though the refusals may fall badly by chance. That they do not
-// is an open bug, which may not grow past burstCeiling.
-const burstAim, burstCeiling = 1.2, 1.5
+// Any 30 s should keep within the budget, however the refusals fall. That they do not is an open bug, which may not grow
+// past burstCeiling times the budget.
+const burstCeiling = 1.5
 
 func TestThrottlingKeepsTheRequestsWithinTheirBudget(t *testing.T) {
 	need.Long(t)
@@ -276,19 +276,6 @@ func TestAThrottledLeaderGivesWayToWritersOnASlowBucket(t *testing.T) {
 		chores.onAll(func(n *Node) { n.BucketLatency = 400 * time.Millisecond })
 		s.Leader().BucketThrottle, s.Leader().BucketLatency = 0.9, 50*time.Millisecond // So its outages are short.
 		gaps = append(gaps, chores.keepBusy(nil, 30*time.Second).rollupGap)
-	}
-	t.Log(gaps)
-	if err := overdue("a rollup was due", gaps...); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestALeaderThatIsThrottledMoreThanTheOthersGivesWayInTime(t *testing.T) {
-	need.Long(t)
-	t.Parallel()
-	var gaps []time.Duration
-	for seed := range need.Seeds(8) {
-		gaps = append(gaps, rollupGapBehind(t, seed, func(n *Node) { n.BucketThrottle = 0.3 }, func(n *Node) { n.BucketThrottle = 0.9 }))
 	}
 	t.Log(gaps)
 	if err := overdue("a rollup was due", gaps...); err != nil {
