@@ -50,7 +50,7 @@ type Node struct {
 	toWriter  http.Handler
 	server    *server.Server
 	chores    []func(context.Context)
-	warmer    Warmer // nil unless WarmUp was called on a reader
+	warming   *warming // nil unless WarmUp was called on a reader
 	// used is set by Run or Close, whichever comes first.
 	used, stopped atomic.Bool
 }
@@ -178,7 +178,7 @@ func (n *Node) Run(ctx context.Context, executor model.Executor) error {
 	})
 	go n.arrivals.Watch(member)
 	go n.budget.Follow(member, n.countFiles)
-	if n.warmer != nil {
+	if n.warming != nil {
 		group.Go(func() error {
 			n.warmUp(ctx)
 			return nil

@@ -8,8 +8,12 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// longestWarming bounds how long a reader that has caught up stays unready in order to fill its caches.
-const longestWarming = 10 * time.Second
+// warming is how a reader that has caught up fills its caches. It does without the hints of a reader that does not answer
+// in hintsWithin, and stays unready for the longest time at most.
+type warming struct {
+	Warmer
+	hintsWithin, longest time.Duration
+}
 
 // Warmer fills a new reader's caches with what the other readers are asked for.
 type Warmer interface {
@@ -27,7 +31,7 @@ func (n *Node) WarmUp(warmer Warmer) {
 	if n.config.Role != model.Reader {
 		return
 	}
-	n.warmer = warmer
+	n.warming = &warming{Warmer: warmer, hintsWithin: time.Second, longest: 10 * time.Second}
 	n.service.SetCold(true)
 	n.server.HandleHints(warmer.Hints)
 }
@@ -38,16 +42,16 @@ func (n *Node) warmUp(ctx context.Context) {
 	if n.service.AwaitCaughtUp(ctx) != nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, longestWarming)
+	ctx, cancel := context.WithTimeout(ctx, n.warming.longest)
 	defer cancel()
 	context.AfterFunc(ctx, func() { n.service.SetCold(false) })
 	began := time.Now()
-	hints := n.server.FetchHints(ctx)
+	hints := n.server.FetchHints(ctx, n.warming.hintsWithin)
 	if len(hints) == 0 {
 		return
 	}
 	err := guard.CallOf("the warmer", func() error {
-		n.warmer.Warm(ctx, hints)
+		n.warming.Warm(ctx, hints)
 		return nil
 	})
 	if err != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -53,47 +52,54 @@ func startWarmingCluster(t *testing.T) *warmingCluster {
 	return c
 }
 
-func (c *warmingCluster) start(name string, role model.Role, warmer heldWarmer) *keelson.Node {
+func (c *warmingCluster) start(name string, role model.Role, warmer heldWarmer, prepare ...func(*keelson.Node)) *keelson.Node {
 	c.config.Name, c.config.Role, c.config.Dir, c.config.Credentials = name, role, newDir(), filepath.Join(c.credentials, string(role))
 	node, err := keelson.Open(c.t.Context(), c.config)
 	check(err)
 	node.WarmUp(warmer)
+	for _, step := range prepare {
+		step(node)
+	}
 	c.t.Cleanup(run(node))
 	return node
 }
 
-// startUntilOneHasHints allows for a crowded machine, where a reader may start cold because the answer took over a second.
-func (c *warmingCluster) startUntilOneHasHints(warmer heldWarmer) (_ *keelson.Node, hints string) {
-	for i := range 20 {
-		reader, ready := c.start(fmt.Sprint("reader-", i), model.Reader, warmer), make(chan error, 1)
-		go func() { ready <- reader.AwaitReady(c.t.Context()) }()
-		select {
-		case hints := <-warmer.given:
-			return reader, hints
-		case err := <-ready:
-			check(err)
+// startHeld starts a reader that waits for hints as long as it may warm, and returns once its warmer has them.
+func (c *warmingCluster) startHeld(warming time.Duration) (_ *keelson.Node, warmer heldWarmer) {
+	warmer = newHeldWarmer("")
+	reader := c.start("second", model.Reader, warmer, func(n *keelson.Node) { n.WaitForHints(warming, warming) })
+	ready := make(chan error, 1)
+	go func() { ready <- reader.AwaitReady(c.t.Context()) }()
+	select {
+	case hints := <-warmer.given:
+		if hints != "the first reader's" {
+			c.t.Errorf("it follows the hints %q", hints)
 		}
+	case err := <-ready:
+		c.t.Fatalf("it stopped waiting before it had hints: %v", err)
 	}
-	c.t.Fatal("each reader was ready without hints")
-	return nil, ""
+	return reader, warmer
 }
 
 func TestANewReaderIsReadyOnlyOnceItHasFollowedAnothersHints(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
-	c, warmer := startWarmingCluster(t), newHeldWarmer("")
-	defer close(warmer.release)
-	began := time.Now()
-	second, hints := c.startUntilOneHasHints(warmer)
-	if hints != "the first reader's" {
-		t.Errorf("it follows the hints %q", hints)
-	}
+	second, warmer := startWarmingCluster(t).startHeld(time.Hour)
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
-	if err := second.AwaitReady(ended); time.Since(began) < 10*time.Second && (err == nil || !strings.Contains(err.Error(), "warming")) {
+	if err := second.AwaitReady(ended); err == nil || !strings.Contains(err.Error(), "warming") {
 		t.Errorf("while it warms, it waits for: %v", err)
 	}
-	awaitReady(second) // though its warmer has not returned
+	close(warmer.release)
+	awaitReady(second)
+}
+
+func TestANewReaderIsReadyInTheEndThoughItsWarmerNeverReturns(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	second, warmer := startWarmingCluster(t).startHeld(10 * time.Second)
+	defer close(warmer.release)
+	awaitReady(second)
 }
 
 func TestAClientCannotFetchAReadersHints(t *testing.T) {

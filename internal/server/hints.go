@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/server/access"
 	"github.com/tidewell-grid/keelson/internal/server/admit"
@@ -31,9 +32,9 @@ func (s *Server) HandleHints(hints func() []byte) {
 	}))
 }
 
-// FetchHints asks a few other readers at once, and returns the first hints that arrive, or none.
-func (s *Server) FetchHints(ctx context.Context) []byte {
-	ctx, cancel := context.WithCancel(ctx)
+// FetchHints asks a few other readers at once, and returns the first hints that arrive in time, or none.
+func (s *Server) FetchHints(ctx context.Context, within time.Duration) []byte {
+	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	others := s.otherReaders()
 	others = others[:min(len(others), readersAsked)]
@@ -66,7 +67,7 @@ func (s *Server) hintsOf(ctx context.Context, reader roster.Member) []byte {
 		return nil
 	}
 	request.Close = true
-	response, err := s.asker.Client.Do(request)
+	response, err := s.asker.Client.Transport.RoundTrip(request)
 	if err != nil {
 		return nil
 	}
