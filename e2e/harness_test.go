@@ -179,7 +179,7 @@ func (c cluster) postLinesTo(ctx context.Context, writer *local.Node, path, line
 	return err
 }
 
-// write saves points through the leader, retrying as a client may.
+// write saves points through the leader. It repeats only a refusal for load or for an outage, and an unknown outcome.
 func (c cluster) write(table string, points []point) {
 	c.t.Helper()
 	c.writeLines(lineProtocol(table, points))
@@ -187,7 +187,16 @@ func (c cluster) write(table string, points []point) {
 
 func (c cluster) writeLines(lines string) {
 	c.t.Helper()
-	c.eventually("the points are saved", func(ctx context.Context) error { return c.postLines(ctx, c.leader(), lines) })
+	c.eventually("the points are saved", func(ctx context.Context) error {
+		status, answer, err := c.post(ctx, c.leader().URL()+"/api/v2/write", "text/plain", strings.NewReader(lines))
+		switch {
+		case err != nil, status == http.StatusNoContent:
+			return err
+		case status != http.StatusTooManyRequests && status != http.StatusServiceUnavailable && status != http.StatusGatewayTimeout:
+			c.t.Fatalf("the write got %d, which no client would repeat: %s", status, answer)
+		}
+		return fmt.Errorf("it got %d: %s", status, answer)
+	})
 }
 
 // list returns the live files of a table, linearizably.

@@ -37,6 +37,8 @@ type history struct {
 	deleted, optional bits
 	// settle, if set, ends the step that has been begun.
 	settle func()
+	// unveil, if set, undoes a retention.
+	unveil func()
 	steps  []string
 }
 
@@ -149,6 +151,35 @@ func (h *history) expireSome() {
 			return nil
 		})
 		check(h.t, h.clearPolicy(table, "retention", ""))
+	}
+}
+
+// veilSome gives a table a retention that can be undone, and so only hides its rows.
+func (h *history) veilSome() {
+	table, edge := h.table, h.IntN(allHours+60)
+	if h.IntN(3) == 0 {
+		table = h.rollups[h.IntN(len(h.rollups))].into
+	}
+	held := h.heldBy(table)
+	reply, err := h.Maintenance.SetRetention(h.t.Context(), connect.NewRequest(&api.SetRetentionRequest{
+		Id: model.NewID().String(), Table: table, Keep: durationpb.New(time.Since(h.at(edge).Add(5 * time.Second)).Round(time.Second)),
+	}))
+	if !h.took(err, "veil", table, edge) {
+		return
+	}
+	h.unveil = func() {
+		_, err := h.Maintenance.Undo(h.t.Context(), connect.NewRequest(&api.UndoRequest{Id: model.NewID().String(), Indexes: []uint64{reply.Msg.Index}}))
+		check(h.t, err)
+		if back := h.heldBy(table); h.took(nil, "unveil") && back != held {
+			h.t.Fatalf("%s had %b, and has %b after %v", table, held, back, h.steps)
+		}
+	}
+}
+
+func (h *history) unveilAll() {
+	if h.unveil != nil {
+		h.unveil()
+		h.unveil = nil
 	}
 }
 
@@ -329,4 +360,9 @@ func TestEachAnswerOfAHistoryIsARecountOrARefusal(t *testing.T) {
 	if outcomes["refused"]*3 > outcomes["answered"] {
 		t.Errorf("too many statements were refused: %v", outcomes)
 	}
+	for range 2 {
+		play((*history).veilSome)
+		play((*history).unveilAll)
+	}
+	t.Log(outcomes)
 }

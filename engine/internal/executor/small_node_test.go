@@ -7,10 +7,12 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -162,9 +164,9 @@ func TestTheLeastWriterChecksAndCopiesAWideMerge(t *testing.T) {
 	}
 }
 
+// It runs alone, so that the process's processor time is its own.
 func TestTheLeastNodeRollsUpAWriteOfSparseTags(t *testing.T) {
 	need.Long(t)
-	t.Parallel()
 	synctest.Test(t, rollUpAWriteOfSparseTags) // A busy machine would otherwise use up the write's 15 s.
 }
 
@@ -175,7 +177,12 @@ func rollUpAWriteOfSparseTags(t *testing.T) {
 	for i := range points {
 		fmt.Fprintf(&lines, "m,label%d=v%d kw=1 %d\n", i%900, i, i)
 	}
+	before := machine.CPUTime()
 	n.MustLoad(t, lines.String())
+	took := machine.CPUTime() - before
+	if t.Logf("the write took %v of a core", took); took > 15*time.Second {
+		t.Error("that is longer than a write may take")
+	}
 	withHeap(n, leastRoom)
 	n.MustRollUp(t, enginetest.Hourly("m", "hourly", 0))
 	n.MustRewrite(t, n.FilesOf("m", model.AllTime()))

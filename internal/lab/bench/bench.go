@@ -160,7 +160,6 @@ func (r *run) measure(ctx context.Context, system System, scenarios []scenario) 
 		r.tell("%s", s.name)
 		return r.skipIfUnsupported(s.run(r, ctx), s)
 	}
-	r.traffic.tiny = scenarios[0].standby
 	if err := r.loadHistory(ctx); err != nil {
 		return err
 	}

@@ -57,8 +57,6 @@ func (p Pace) mean() float64 {
 // traffic makes up changes: flushes of fresh data, backfill into old windows, and swaps.
 type traffic struct {
 	tables []string
-	// tiny has each new file state a size of one byte. None has an object, but a mirror makes room for the size before it learns that.
-	tiny bool
 
 	mu     sync.Mutex
 	random *rand.Rand
@@ -101,11 +99,7 @@ func (t *traffic) next(after time.Time, pace Pace, reach time.Duration) (model.C
 
 // freshFile returns a file in the slot of an instant.
 func (t *traffic) freshFile(random *rand.Rand, table string, at time.Time) model.File {
-	file := newFile(random, table, "s", spanAround(at.UnixNano(), slot))
-	if t.tiny {
-		file.Bytes = 1
-	}
-	return file
+	return newFile(random, table, "s", spanAround(at.UnixNano(), slot))
 }
 
 // offerForSwap lets a later change remove a saved file.
