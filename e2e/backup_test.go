@@ -269,7 +269,7 @@ func TestABackupThatIsKilledAfterItsLastByteHoldsNothing(t *testing.T) {
 	if c.holds("killed.backup") {
 		held = errors.New("it is held, and no file has it")
 	}
-	known.Bug(t, held)
+	known.Bug(t, held, "it is held")
 }
 
 func TestACopyFromABackupLeavesOutRowsThatWereErasedSince(t *testing.T) {

@@ -254,7 +254,7 @@ func TestASmallNodeExportsALongIntegralOfOneSeriesWhosePointsHaveExpired(t *test
 	if _, rows, err := readTable(api.Parquet, r.body); err != nil || len(rows) != steps {
 		wrong = fmt.Errorf("it has %d rows: %.200s", len(rows), r.body)
 	}
-	known.Bug(t, wrong)
+	known.Bug(t, wrong, "too little memory free")
 }
 
 func TestTheDurationOfOneCountsTrue(t *testing.T) {

@@ -139,5 +139,5 @@ func TestABacklogLeavesNoLongQueueAtAStoreThatIsSlowToAcceptConnections(t *testi
 	if store.longest > 10*time.Second {
 		wrong = fmt.Errorf("a new connection has to wait for %v", store.longest)
 	}
-	known.Bug(t, wrong)
+	known.Bug(t, wrong, "a new connection has to wait")
 }

@@ -110,5 +110,5 @@ func TestAMinuteThatIsRevisedLateCostsTheFoldAboveNoRecount(t *testing.T) {
 			wrong = fmt.Errorf("%d reads for %d minutes", reads, minutes)
 		}
 	})
-	known.Bug(t, wrong)
+	known.Bug(t, wrong, "reads for")
 }

@@ -60,7 +60,7 @@ func TestTwoFilesThatTakeOverTheLongestLeaseAreMerged(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		const takes = jobs.Lease<<jobs.MaxLeaseDoublings + time.Minute
 		c.mergeSlowly(takes)
-		known.Bug(c.t, c.unmergedAfter(4*takes)) // Leases that went on doubling would need three times as long.
+		known.Bug(c.t, c.unmergedAfter(4*takes), "still unmerged") // Leases that went on doubling would need three times as long.
 	})
 }
 
@@ -75,7 +75,7 @@ func TestTwoFilesWhoseCheckTakesOverALeaseAreMerged(t *testing.T) {
 		}}))
 		n := c.newNode("compactor", forwarding)
 		n.start(func(ctx context.Context) error { return n.runner.Compact(ctx, fedBy{n, writer.runner}, n.member) })
-		known.Bug(c.t, c.unmergedAfter(10*jobs.Lease))
+		known.Bug(c.t, c.unmergedAfter(10*jobs.Lease), "still unmerged")
 	})
 }
 

@@ -144,7 +144,7 @@ func TestALeaderWhoseUploadsAloneAreNotStoredGivesWay(t *testing.T) {
 		c.dueWindow()
 		_, nodes := c.newWriters(faultsOfStoring["fail"], spared, spared)
 		time.Sleep(time.Minute)
-		known.Bug(c.t, unless(aRollup.done(c), "it leads on, and the window has not landed"))
+		known.Bug(c.t, unless(aRollup.done(c), "it leads on, and the window has not landed"), "it leads on")
 		c.equal("the job is named", strings.Contains(nodes[0].whyBehind(), `a rollup of "raw"`), true)
 		nodes[0].stop()
 		nodes[1].lead()
@@ -222,7 +222,7 @@ func TestALeaderWhoseExecutorAloneFailsLateInALongJobGivesWayInTime(t *testing.T
 		if took > 5*job+3*time.Second {
 			t.Errorf("it took %v, which is more than five attempts", took)
 		}
-		known.Bug(t, unless(took <= 5*time.Second, fmt.Sprint("it took ", took)))
+		known.Bug(t, unless(took <= 5*time.Second, fmt.Sprint("it took ", took)), "it took")
 	})
 }
 

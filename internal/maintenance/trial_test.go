@@ -577,7 +577,7 @@ func TestASharedFaultThatBeginsAfterAPassMovesNothing(t *testing.T) {
 			}
 		})
 		time.Sleep(time.Minute)
-		known.Bug(c.t, unless(w.moved() == 0, "the lead has moved to a writer with the same faults"))
+		known.Bug(c.t, unless(w.moved() == 0, "the lead has moved to a writer with the same faults"), "the lead has moved")
 	})
 }
 

@@ -21,7 +21,7 @@ func TestAKeyThatNobodyCanSealHoldsUpOnlyItsOwnWindow(t *testing.T) {
 		if len(c.files("other-sums")) == 0 {
 			wrong = errors.New("another table is not rolled up")
 		}
-		known.Bug(c.t, wrong)
+		known.Bug(c.t, wrong, "another table is not rolled up")
 	})
 }
 
@@ -36,6 +36,6 @@ func TestRetentionPassesAFileThatCannotBeRead(t *testing.T) {
 		if len(c.files("raw")) > 0 {
 			wrong = errors.New("its window neither rolls up nor expires")
 		}
-		known.Bug(c.t, wrong)
+		known.Bug(c.t, wrong, "neither rolls up nor expires")
 	})
 }

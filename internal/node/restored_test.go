@@ -108,7 +108,7 @@ func TestARestoredClusterFormsThoughItsFirstWriterLosesItsDisk(t *testing.T) {
 	if waiting := c.nodes["w2"].Status().Waiting; waiting != "" {
 		unformed = errors.New(waiting)
 	}
-	known.Bug(t, unformed)
+	known.Bug(t, unformed, "waiting for a leader")
 }
 
 func TestAWriterThatReturnsAfterTheSeedIsGoneStillListsItsCommits(t *testing.T) {

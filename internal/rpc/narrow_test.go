@@ -88,5 +88,5 @@ func TestANodeThatFreezesDuringALongBodyIsLeftWithinTwoSeconds(t *testing.T) {
 
 func TestABodyPassesALinkOf15KilobitsASecond(t *testing.T) {
 	_, err := sendOverNarrowLink(t, ofNodes, 15_000, time.Hour)
-	known.Bug(t, err)
+	known.Bug(t, err, "has not answered a ping")
 }

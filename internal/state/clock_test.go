@@ -299,5 +299,5 @@ func TestAnObjectUnderALongGraceHoldsUpNoLaterOne(t *testing.T) {
 	if clock := l.State.View().Clock(); stamp+int64(clock.Grace) > clock.Now {
 		wrong = errors.New("an object that was removed under a grace of 1 s waits for the one before it")
 	}
-	known.Bug(t, wrong)
+	known.Bug(t, wrong, "waits for the one before it")
 }

@@ -25,5 +25,5 @@ func TestIDsAreForgottenInTheUsualTimeAfterAnOutage(t *testing.T) {
 	if l.State.View().Answered(id) {
 		wrong = errors.New("one is remembered after four horizons")
 	}
-	known.Bug(t, wrong)
+	known.Bug(t, wrong, "is remembered")
 }

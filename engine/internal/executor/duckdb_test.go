@@ -87,7 +87,7 @@ func TestDuckDBReadsFilesOfFineAndWholeTimesTogether(t *testing.T) {
 	if out, err := askDuckDB(t, n, fmt.Sprintf(read, "")); err != nil && strings.Contains(out, "schema mismatch") {
 		wrong = fmt.Errorf("it says %s", out)
 	}
-	known.Bug(t, wrong)
+	known.Bug(t, wrong, "schema mismatch")
 }
 
 func TestDuckDBReadsCopiedRowGroups(t *testing.T) {

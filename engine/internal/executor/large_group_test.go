@@ -173,7 +173,7 @@ func TestASmallWriterDeletesFromAFileWhoseLongTextsFillOneOfTheMostOutputs(t *te
 	if err != nil && !errors.Is(err, model.ErrCopyTooLarge) {
 		t.Fatal(err)
 	}
-	known.Bug(t, err)
+	known.Bug(t, err, "far larger than its input")
 }
 
 func TestTheLeastWriterCopiesAnEarlierReleasesGroupOfText(t *testing.T) {
@@ -195,5 +195,5 @@ func TestTheLeastWriterCopiesAnEarlierReleasesGroupOfText(t *testing.T) {
 	if err != nil && !strings.Contains(err.Error(), "MiB for work") {
 		t.Fatal(err)
 	}
-	known.Bug(t, err)
+	known.Bug(t, err, "MiB of memory")
 }

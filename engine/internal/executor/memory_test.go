@@ -241,7 +241,7 @@ func TestAWideRollupInLessMemoryHasAsFewRowGroups(t *testing.T) {
 	} else if groups > fewGroups {
 		many = fmt.Errorf("it has %d row groups, and not %d", groups, fewGroups)
 	}
-	known.Bug(t, many)
+	known.Bug(t, many, "row groups")
 }
 
 const fewGroups = 20

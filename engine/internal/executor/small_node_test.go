@@ -203,7 +203,7 @@ func TestASeriesWithMuchTextAtOneInstantIsMerged(t *testing.T) {
 	if err != nil && !strings.Contains(err.Error(), "one series has over") {
 		t.Fatal(err)
 	}
-	known.Bug(t, err)
+	known.Bug(t, err, "one series has over")
 }
 
 func TestTheLeastNodeRollsUpItsOwnRollupOfLongNames(t *testing.T) {

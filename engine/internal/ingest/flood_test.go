@@ -105,7 +105,7 @@ func TestAStoreThatTurnsSlowByChanceRefusesNothingOfAHeavySender(t *testing.T) {
 	for seed := uint64(0); seed < 300 && failure == nil; seed++ {
 		failure = turnSlow(t, unevenUploads, seed)
 	}
-	known.Bug(t, failure)
+	known.Bug(t, failure, "refused")
 }
 
 // slowStreams gives each upload a rate of its own, however many there are.

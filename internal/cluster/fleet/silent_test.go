@@ -91,7 +91,7 @@ func TestAReaderThatIsReplacedAtOnceIsNotLostThoughTheLeaderRestarts(t *testing.
 	if len(w.members.Lost) > 0 {
 		wrong = errors.New("it counts as lost, though another has joined since it fell silent")
 	}
-	known.Bug(t, wrong)
+	known.Bug(t, wrong, "counts as lost")
 }
 
 func TestAJoinMakesUpForOneLossOfItsRoleBeforeIt(t *testing.T) {

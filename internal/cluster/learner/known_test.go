@@ -29,5 +29,5 @@ func TestAChangeThroughAReaderOutlivesItsFeedOnAnUnevenBucket(t *testing.T) {
 			}
 		})
 	}
-	known.Bug(t, late)
+	known.Bug(t, late, "the change took")
 }

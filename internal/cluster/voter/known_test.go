@@ -39,7 +39,7 @@ func TestOneVeryLongChangeHoldsUpNoOther(t *testing.T) {
 	if took > promised {
 		late = fmt.Errorf("no other change was saved for %v", took)
 	}
-	known.Bug(t, late)
+	known.Bug(t, late, "no other change was saved")
 }
 
 // After the handover a change may wait for two calls to the ledger. That is late in about one seed of four.
@@ -66,7 +66,7 @@ func TestAStopDelaysNoChangeByMoreThanAHandover(t *testing.T) {
 	if worst > promptly {
 		late = fmt.Errorf("a change took %v, and not %v", worst, promptly)
 	}
-	known.Bug(t, late)
+	known.Bug(t, late, "a change took")
 }
 
 // The witnesses and the ledger name the ticks of the halted history, whose term is the higher.
@@ -98,7 +98,7 @@ func TestNewerDisksThatArePutBackAfterAHaltLead(t *testing.T) {
 	if outage(s, 100*ms, 2*promised, s.Nodes...) > promised {
 		stuck = fmt.Errorf("no change was saved: %s", holder.Status().Waiting)
 	}
-	known.Bug(t, stuck)
+	known.Bug(t, stuck, "this disk lacks entry")
 }
 
 // No disk, witness, ledger or segment names the change any more, so all that exists is a state from before it.
@@ -143,7 +143,7 @@ func TestThreeLeadersThatSaveNothingGiveWayInTime(t *testing.T) {
 		worst = max(worst, outage(s, 100*ms, time.Minute, s.Nodes...))
 	}
 	atMost(t, "time with no change saved, against four failovers", worst, 4*promised)
-	known.Bug(t, beyond("time with no change saved", worst, promised))
+	known.Bug(t, beyond("time with no change saved", worst, promised), "time with no change saved")
 }
 
 // Only the answer to a removal waits until the disks know that it is saved.
@@ -164,5 +164,5 @@ func TestARemovalThatStatusShowsOutlastsAPowerCut(t *testing.T) {
 	took := outage(s, 100*ms, 2*promised, leader, f[1])
 	added.Start()
 	mustSave(t, s)
-	known.Bug(t, beyond("time with no change saved", took, promised))
+	known.Bug(t, beyond("time with no change saved", took, promised), "time with no change saved")
 }

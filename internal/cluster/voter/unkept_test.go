@@ -23,7 +23,7 @@ func TestABareMajoritySavesWithoutTheBucket(t *testing.T) {
 	all(s, func(n *sim.Node) { n.BucketDown = true })
 	followers[0].Crash()
 	s.Run(10 * time.Second)
-	known.Bug(t, s.Commit(leader).Wait().Err)
+	known.Bug(t, s.Commit(leader).Wait().Err, "only a bare majority")
 }
 
 func TestWritersThatAllRestartSaveWithoutTheBucket(t *testing.T) {
@@ -32,7 +32,7 @@ func TestWritersThatAllRestartSaveWithoutTheBucket(t *testing.T) {
 	all(s, (*sim.Node).Crash)
 	all(s, (*sim.Node).Start)
 	s.Run(20 * time.Second)
-	known.Bug(t, s.Commit(leader).Wait().Err)
+	known.Bug(t, s.Commit(leader).Wait().Err, "no restore has ended the cluster")
 }
 
 func TestAChangeJustAfterTheMajorityIsLostIsRefused(t *testing.T) {
@@ -44,7 +44,7 @@ func TestAChangeJustAfterTheMajorityIsLostIsRefused(t *testing.T) {
 	if model.ReasonOf(err) == model.NoMajority {
 		err = nil
 	}
-	known.Bug(t, err)
+	known.Bug(t, err, "the outcome is unknown")
 }
 
 // The reader gives up its feed, and so never hears that writer's refusal.
@@ -65,7 +65,7 @@ func TestAChangeThroughAReaderIsRefusedThoughItsWriterPauses(t *testing.T) {
 	if model.ReasonOf(err) == model.NoMajority {
 		err = nil
 	}
-	known.Bug(t, err)
+	known.Bug(t, err, "the outcome is unknown")
 }
 
 func TestAFirstShortPauseCostsNoTerm(t *testing.T) {
@@ -79,7 +79,7 @@ func TestAFirstShortPauseCostsNoTerm(t *testing.T) {
 	if leader.Status().Term != term {
 		wrong = errors.New("a pause of 60 ms cost an election")
 	}
-	known.Bug(t, wrong)
+	known.Bug(t, wrong, "cost an election")
 }
 
 // How long it takes depends on where the syncs stand at the fault, so only some seeds are late. Each has a ceiling.
@@ -94,7 +94,7 @@ func TestAFailoverAmongDisksThatTakeSecondsKeepsThePromise(t *testing.T) {
 			late = fmt.Errorf("no change was saved for %v", took)
 		}
 	}
-	known.Bug(t, late)
+	known.Bug(t, late, "no change was saved")
 }
 
 func gapAmongDisksOfSeconds(s *sim.Script) time.Duration {
@@ -121,7 +121,7 @@ func TestAPauseJustShortOfTheWaitCostsNoTerm(t *testing.T) {
 		pauseFor(s, leader, timers.MinSilence-ms)
 		terms += s.LastTerm().Term - term
 	}
-	known.Bug(t, beyond("new terms", terms, 0))
+	known.Bug(t, beyond("new terms", terms, 0), "new terms")
 }
 
 func TestAPauseOfUnderASecondCostsNoTermOnSlowDisks(t *testing.T) {
@@ -131,7 +131,7 @@ func TestAPauseOfUnderASecondCostsNoTermOnSlowDisks(t *testing.T) {
 	term := leader.Status().Term
 	pauseFor(s, leader, 700*ms)
 	s.Run(5 * time.Second)
-	known.Bug(t, beyond("new terms", leader.Status().Term-term, 0))
+	known.Bug(t, beyond("new terms", leader.Status().Term-term, 0), "new terms")
 }
 
 // No writer has such a pause as a follower, so none learns from them.
@@ -141,7 +141,7 @@ func TestPausesThatFollowTheLeadSoonCostNoTerm(t *testing.T) {
 	for range 5 {
 		pauseFor(s, s.Leader(), 200*ms)
 	}
-	known.Bug(t, beyond("new terms", s.View().Position().Term-term, 3))
+	known.Bug(t, beyond("new terms", s.View().Position().Term-term, 3), "new terms")
 }
 
 // The change waits for the straggler, and then for one of the bucket's slower calls. That is late in about every other seed.
@@ -158,5 +158,5 @@ func TestAFollowerThatFallsSilentDelaysNoChangeByMoreThanAHandover(t *testing.T)
 		change.Succeeds(38 * ms)
 		worst = max(worst, change.Took)
 	}
-	known.Bug(t, beyond("the time of a change", worst, promptly))
+	known.Bug(t, beyond("the time of a change", worst, promptly), "the time of a change")
 }

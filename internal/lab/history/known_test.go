@@ -87,9 +87,9 @@ func needlessDoubt(t *testing.T, history string) error {
 
 // The delete rewrites a file with points ahead of the clock, which then looks like a write that is given up.
 func TestGoingBackPastADeleteDoubtsNoWindowOfPointsAheadOfTheClock(t *testing.T) {
-	known.Bug(t, needlessDoubt(t, "write raw b@1.3s a@1.3s\nbackup\ndelete raw 0s 24s turbine=a widen\nwrite raw a@-1s\ncompare\nsleep 5.1s\nrollup raw t3 1s 0s\nsettle"))
+	known.Bug(t, needlessDoubt(t, "write raw b@1.3s a@1.3s\nbackup\ndelete raw 0s 24s turbine=a widen\nwrite raw a@-1s\ncompare\nsleep 5.1s\nrollup raw t3 1s 0s\nsettle"), "never says that it is whole")
 }
 
 func TestGoingBackToAClustersFirstInstantDoubtsNoEarlierWindow(t *testing.T) {
-	known.Bug(t, needlessDoubt(t, "rollup raw t1 2s 0s\nbackup\ncompare\nwrite raw b@-600ms\nsettle"))
+	known.Bug(t, needlessDoubt(t, "rollup raw t1 2s 0s\nbackup\ncompare\nwrite raw b@-600ms\nsettle"), "never says that it is whole")
 }

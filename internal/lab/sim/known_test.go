@@ -59,7 +59,7 @@ func TestARollupIsNotLateBehindTwoFaultyLeaders(t *testing.T) {
 		s := Start(t, Config{Writers: 5, Seed: seed})
 		gaps = append(gaps, s.failTwoLeaders(s.withPolicies(), 550*time.Millisecond))
 	}
-	known.Bug(t, overdue("a rollup was due", gaps...))
+	known.Bug(t, overdue("a rollup was due", gaps...), "a rollup was due")
 }
 
 // Each commit of a bare majority is a call to the bucket. With the trials and the takeover, twenty are in series.
@@ -79,8 +79,8 @@ func TestARollupIsNotLateBehindAFaultyLeaderOnASlowBucket(t *testing.T) {
 	if slices.Sort(throttled); throttled[len(throttled)/2] > handoverWithin+20*call {
 		t.Errorf("on a bucket that throttles too, rollups were due for %v", throttled)
 	}
-	known.Bug(t, overdue("on a slow bucket, a rollup was due", slow...))
-	known.Bug(t, overdue("on a bucket that throttles too, a rollup was due", throttled...))
+	known.Bug(t, overdue("on a slow bucket, a rollup was due", slow...), "a rollup was due")
+	known.Bug(t, overdue("on a bucket that throttles too, a rollup was due", throttled...), "a rollup was due")
 }
 
 // rollupGapAmongTheThrottled returns how long a rollup was due, when the bucket refuses a bare majority three requests in
@@ -116,7 +116,7 @@ func TestALeaderWithANarrowUplinkGivesWayInTimeOnAFullLink(t *testing.T) {
 		gap = chores.keepBusy([]*Node{leader}, 25*time.Second).saveGap
 		s.demandWithin("nothing was saved", gap, 2*leadWithin)
 	}
-	known.Bug(t, overdue("nothing was saved", gap))
+	known.Bug(t, overdue("nothing was saved", gap), "nothing was saved")
 }
 
 // The acknowledgements come in bursts there, and a burst passes for a heavy load, which need not wait for its turn.
@@ -143,5 +143,5 @@ func TestTheLedgerKeepsItsPaceOnAFullLink(t *testing.T) {
 	if most > (mostLedgerWrites+1)*seconds {
 		t.Error(hasty)
 	}
-	known.Bug(t, hasty)
+	known.Bug(t, hasty, "the ledger was written")
 }

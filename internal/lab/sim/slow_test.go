@@ -167,7 +167,7 @@ func TestAJobThatKeepsFailingKeepsTheRequestsWithinTheirBudget(t *testing.T) {
 			excess = fmt.Errorf("there were %.1f requests a second, and not %d", all, budget)
 		}
 	}
-	known.Bug(t, excess)
+	known.Bug(t, excess, "requests a second")
 }
 
 // requestsWhileThrottled sends changes for 30 s, and returns how many requests the writers make of the bucket in a second.

@@ -418,7 +418,7 @@ func TestConnectionsThatAllSendAtOnceDoNotAllRunAtOnce(t *testing.T) {
 		if reads.Load() == 100 {
 			wrong = errors.New("all were read at once")
 		}
-		known.Bug(t, wrong)
+		known.Bug(t, wrong, "read at once")
 		time.Sleep(100 * longestTurn)
 	})
 }

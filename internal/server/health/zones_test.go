@@ -61,7 +61,7 @@ func TestAZoneThatHoldsTheMajorityIsNamedWhileItsWritersAreSilent(t *testing.T) 
 	if len(found) == 0 {
 		wrong = errors.New("the silent writer is taken to be in a zone of its own")
 	}
-	known.Bug(t, wrong)
+	known.Bug(t, wrong, "a zone of its own")
 }
 
 // A writer's strain outlasts an outage by seconds, and its report does not say that the bucket answers again.
@@ -81,5 +81,5 @@ func TestCriticalZonesAreNamedJustAfterAnOutageOfTheBucket(t *testing.T) {
 	if len(criticalAt(1)) == 0 {
 		wrong = errors.New("a bare majority that saves again has no critical zone")
 	}
-	known.Bug(t, wrong)
+	known.Bug(t, wrong, "no critical zone")
 }

@@ -25,7 +25,7 @@ func TestALongBackfillUnderAClearedRollupMakesNoUntouchedWindowDue(t *testing.T)
 	if p.isDue(minute(first, 2*tables.MaxWaiting-1)) {
 		wrong = errors.New("a window that got no point is to be made again")
 	}
-	known.Bug(t, wrong)
+	known.Bug(t, wrong, "is to be made again")
 }
 
 func TestAnEmptyWindowBetweenExpiredRowsTakesABackfill(t *testing.T) {
@@ -36,7 +36,7 @@ func TestAnEmptyWindowBetweenExpiredRowsTakesABackfill(t *testing.T) {
 	p.equal("the files that expire", p.expire("raw", day), 2)
 	p.must(p.retain("raw", 2000*day))
 	p.must(p.write("raw", minute(first, 3)))
-	known.Bug(t, p.write("raw", minute(first, 1)))
+	known.Bug(t, p.write("raw", minute(first, 1)), "are frozen")
 }
 
 // A restore that goes back doubts each loss which is not Counted, and InfluxQL then cannot choose between the table and its rollup.
@@ -52,5 +52,5 @@ func TestAnExpiryUnderAnExpiredRollupShowsThatNoPointCameSince(t *testing.T) {
 			wrong = errors.New("points may have been given up, though none was written")
 		}
 	}
-	known.Bug(t, wrong)
+	known.Bug(t, wrong, "may have been given up")
 }

@@ -71,5 +71,5 @@ func TestFilesBetweenDeletesOfScatteredRangesHoldEachOnlyAFewTimes(t *testing.T)
 		at := p.minuteAgo(0).Min + random.Int64N(1000)
 		return model.Span{Min: at, Max: at}
 	}
-	known.Bug(t, checkDeletesAreShared(p, func(int) (_, _ model.Span) { return instant(), spans.Hull(instant(), instant()) }))
+	known.Bug(t, checkDeletesAreShared(p, func(int) (_, _ model.Span) { return instant(), spans.Hull(instant(), instant()) }), "times in all")
 }

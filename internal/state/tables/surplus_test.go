@@ -228,5 +228,5 @@ func TestTheRaiseKnowsTheWindowsOfADropThoughTheRollupWasSetAgain(t *testing.T) 
 			wrong = errors.New("the old windows are only in doubt, so queries of their time are refused")
 		}
 	})
-	known.Bug(t, wrong)
+	known.Bug(t, wrong, "only in doubt")
 }

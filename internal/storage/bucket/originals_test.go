@@ -114,7 +114,7 @@ func TestACopyOfAnEncryptedOriginalOfAnEarlierReleaseIsRecognized(t *testing.T) 
 		t.Fatal(err)
 	}
 	_, err := store.GetRange(t.Context(), alias.Key(), 0, 1)
-	known.Bug(t, err)
+	known.Bug(t, err, "has changed since it was adopted")
 }
 
 func TestACopyOfAnEncryptedOriginalIsRecognizedOnceThatHasBeenVouchedFor(t *testing.T) {

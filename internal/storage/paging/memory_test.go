@@ -239,5 +239,5 @@ func TestAReaderWithNoBaseAndNoWriterServesATableThatHasChanged(t *testing.T) {
 	r.addBulky(largest.Table, 2)
 	r.writerDown.Store(true)
 	_, err := r.Files(t.Context(), r.Replica.View(), largest)
-	known.Bug(t, err)
+	known.Bug(t, err, "does not hold that part of the catalog")
 }

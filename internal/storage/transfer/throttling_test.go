@@ -234,7 +234,7 @@ func TestAStoreThatRefusesEverythingGetsFewRepeats(t *testing.T) {
 
 // A rollup reads each file that ingest has made, and only the leader does that.
 func TestRollupsKeepUpWithIngestThatFillsTheStore(t *testing.T) {
-	known.Bug(t, rollUpBesideIngest(t, 2))
+	known.Bug(t, rollUpBesideIngest(t, 2), "the leader has read")
 }
 
 func TestRollupsThatReadFarAheadKeepUpWithIngestThatFillsTheStore(t *testing.T) {
