@@ -298,7 +298,7 @@ func TestACatalogDoesNotOutgrowOneSmallerFollower(t *testing.T) {
 		_, err := client.Commit(c.ctx(), addingAMegabyte())
 		c.check(err)
 	}
-	known.Bug(t, c.checkPeak(small[0], 256<<20))
+	known.Bug(t, c.checkPeak(small[0], 256<<20), "peaked at")
 }
 
 func TestAFullWriterTakesNoMoreFilesThroughAReader(t *testing.T) {

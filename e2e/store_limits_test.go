@@ -60,7 +60,7 @@ func TestRetentionGoesOnInAFullBucket(t *testing.T) {
 			return errors.New("the old file has not expired")
 		}
 		return nil
-	}))
+	}), "has not expired")
 }
 
 func TestRetentionMakesRoomUnderAStatedQuota(t *testing.T) {
@@ -161,7 +161,7 @@ func TestRollupsGoOnAtACapOnVersionsThatCannotBeDeleted(t *testing.T) {
 			return errors.New("no rollup has landed")
 		}
 		return nil
-	}))
+	}), "no rollup has landed")
 }
 
 func TestTheRunbookLeadsOutOfACapOnVersions(t *testing.T) {
