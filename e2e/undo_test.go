@@ -113,6 +113,28 @@ func TestNoUndoRemovesTheOnlyRecordOfSomePoints(t *testing.T) {
 	c.awaitCount("wind_1h", "kw", 1)
 }
 
+// An undo does not look at the bucket, so it may put a lost object in the place of sound rows. Their raw points were kept for it.
+func TestARollupWhoseUndoneDropBringsBackALostObjectIsMadeAgain(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1, Flags: withUndoWindow})
+	c.writeLines("wind kw=1 1")
+	rollUp := func() {
+		c.keelson("policy", "rollup", "wind", "--into", "wind_1h", "--window", "1h")
+		c.awaitCount("wind_1h", "kw", 1)
+	}
+	rollUp()
+	old := c.files("wind_1h")[0].Key
+	drop := c.mistake("drop", "wind_1h")
+	rollUp()
+	set := regexp.MustCompile(`(?m)^\d+`).FindAllString(c.keelson("history", "--table", "wind"), -1)
+	c.check(c.objects().Delete(c.ctx(), []string{old}))
+	c.keelson("undo", drop, set[len(set)-1], "--yes")
+	c.try("audit").expect(t, 3, "Files with no object: 1", old)
+	c.keelson("drop-file", "wind_1h", old, "--yes")
+	c.awaitCount("wind_1h", "kw", 1)
+}
+
 func TestADeleteThatIsRepeatedForGoodMatchesItsHiddenRows(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Writers: 1, Flags: withUndoWindow})
