@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
@@ -86,7 +87,7 @@ func (s *scenario) unfinishedWork(written model.Span) string {
 		return "the policies are not set"
 	case work.Table(keptTable).Retention != nil:
 		return "a mistaken retention has not been undone"
-	case len(filesOf(view, briefTable)) > 0 && !(s.outlastsTheRun() && s.veils && len(s.visible(view.ForClients(), briefTable)) == 0):
+	case s.hasUnexpired(view):
 		return "files have not expired"
 	case work.CollectionLate(view.Clock().Grace, time.Unix(0, now)) > time.Second:
 		return "garbage has not been collected"
@@ -96,6 +97,14 @@ func (s *scenario) unfinishedWork(written model.Span) string {
 		return s.findOrphan()
 	}
 	return ""
+}
+
+// hasUnexpired reports whether the brief table has a file, or where its retention only veils, a row that clients can see.
+func (s *scenario) hasUnexpired(view *state.View) bool {
+	if s.veils && s.outlastsTheRun() {
+		return len(s.visible(view.ForClients(), briefTable)) > 0
+	}
+	return len(filesOf(view, briefTable)) > 0
 }
 
 // isOwed reports whether a pending delete's rows must go before the run ends.

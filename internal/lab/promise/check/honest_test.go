@@ -48,8 +48,8 @@ func honest() script {
 		return Op{Kind: Commit, Node: "w", Table: "c", ID: id, Add: []string{id}, Remove: remove, Index: index, Term: 2}
 	}
 	confirmed := func(index uint64) []Label { return []Label{{Index: index, Linearizable: true}} }
-	run := func(kind, table string, input, index uint64) Run {
-		return Run{Kind: kind, Table: table, Node: "writer", WindowStart: origin, WindowEnd: origin.Add(Window - 1), InputIndex: input, Term: 2, Index: index}
+	run := func(kind string, input, index uint64) Run {
+		return Run{Kind: kind, Table: "l", Node: "writer", WindowStart: origin, WindowEnd: origin.Add(Window - 1), InputIndex: input, Term: 2, Index: index}
 	}
 	status := func() *NodeStatus {
 		members := []Member{{Name: "writer", Role: "writer", Voter: true}, {Name: "reader", Role: "reader"}}
@@ -131,7 +131,7 @@ func honest() script {
 	add("last top", 50, Op{Kind: Query, Final: true, Table: RollupOf(RollupOf("l")), Labels: confirmed(70), Rows: []Row{{Count: 2, Sum: 4, Min: 2, Max: 2}}})
 	add("lagging top", 9, Op{Kind: Query, Table: RollupOf(RollupOf("l")), Labels: confirmed(45), WholeUntil: new(Time(0))})
 	add("whole top", 12, Op{Kind: Query, Table: RollupOf(RollupOf("e")), Labels: confirmed(55), WholeUntil: new(TopWindow), Rows: []Row{point(0, 4)}})
-	add("last runs", 50, Op{Kind: Runs, Final: true, Table: "l", Runs: []Run{run("rollup", "l", 31, 32), run("delete", "l", 40, 41), run("rollup", "l", 40, 42), run("rollup", "l", 52, 53)}})
+	add("last runs", 50, Op{Kind: Runs, Final: true, Table: "l", Runs: []Run{run("rollup", 31, 32), run("delete", 40, 41), run("rollup", 40, 42), run("rollup", 52, 53)}})
 	add("last files", 50, Op{Kind: Files, Final: true, Table: "l", Labels: confirmed(70), Objects: []File{{Key: "live"}}})
 	add("last expiring", 50, Op{Kind: Files, Final: true, Table: "e", Labels: confirmed(70), Objects: []File{{Key: "young", Newest: 40 * s}}})
 	add("garbage", 50, Op{Kind: Garbage, ID: "old", Fail: missing()})
