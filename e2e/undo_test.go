@@ -113,8 +113,8 @@ func TestNoUndoRemovesTheOnlyRecordOfSomePoints(t *testing.T) {
 	c.awaitCount("wind_1h", "kw", 1)
 }
 
-// An undo does not look at the bucket, so it may put a lost object in the place of sound rows. Their raw points were kept for it.
-func TestARollupWhoseUndoneDropBringsBackALostObjectIsMadeAgain(t *testing.T) {
+// An undo does not look at the bucket. It need not, since windows that could be made again keep their new rows.
+func TestTheUndoOfADropReplacesNoSoundFileWithALostObject(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Writers: 1, Flags: withUndoWindow})
@@ -130,8 +130,7 @@ func TestARollupWhoseUndoneDropBringsBackALostObjectIsMadeAgain(t *testing.T) {
 	set := regexp.MustCompile(`(?m)^\d+`).FindAllString(c.keelson("history", "--table", "wind"), -1)
 	c.check(c.objects().Delete(c.ctx(), []string{old}))
 	c.keelson("undo", drop, set[len(set)-1], "--yes")
-	c.try("audit").expect(t, 3, "Files with no object: 1", old)
-	c.keelson("drop-file", "wind_1h", old, "--yes")
+	c.try("audit").expect(t, 0, "Files with no object: 0")
 	c.awaitCount("wind_1h", "kw", 1)
 }
 

@@ -324,7 +324,6 @@ func TestANewWriterLeavesTheArchiveToOneThatHasItsEntries(t *testing.T) {
 // The archive then goes on from a checkpoint. Neither an undo nor a restore needs the entries that it has leapt over.
 func TestAMistakeIsUndoneThoughAMajorityOfNewWritersLeavesAGapInTheArchive(t *testing.T) {
 	need.Long(t)
-	t.Parallel()
 	s, leader, followers := start(t, sim.Config{Writers: 3, Tail: voter.DefaultTail, Settings: roster.Settings{Grace: time.Hour, UndoWindow: time.Hour}})
 	for range 8 {
 		s.Send(leader, s.NewWrite()).Succeeds(time.Second)
