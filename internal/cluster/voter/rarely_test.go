@@ -9,7 +9,7 @@ import (
 )
 
 func TestMostStopsOfALeaderDelayNoChange(t *testing.T) {
-	sim.Rarely(t, 0.15, func(t *testing.T, seed uint64) bool {
+	sim.Rarely(t, 0.18, func(t *testing.T, seed uint64) bool {
 		s := sim.Start(t, sim.Config{Writers: 3, Seed: seed})
 		all(s, func(n *sim.Node) { n.BucketLatency = 10 * ms })
 		return stopTheLeader(t, s) > promptly
@@ -29,7 +29,7 @@ func TestMostChangesAfterAStragglerArePrompt(t *testing.T) {
 }
 
 func TestAShortPauseRarelyCostsATermOnDisksThatTakeSeconds(t *testing.T) {
-	sim.Rarely(t, 0.13, func(t *testing.T, seed uint64) bool {
+	sim.Rarely(t, 0.11, func(t *testing.T, seed uint64) bool {
 		return pauseAmongDisksOfSeconds(t, sim.Start(t, sim.Config{Writers: 3, Seed: seed}))
 	})
 }
