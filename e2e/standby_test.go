@@ -298,5 +298,5 @@ func TestWritersThatComeBeforeTheMirrorLeaveTheStandbyToIt(t *testing.T) {
 	c.try("standby", "add", "north", second.Location(), "--yes").expect(t, 0)
 	start(t, local.Config{Writers: 1, Store: &second})
 	copied := c.try("mirror", "--bucket", c.Store.Location(), "--to", second.Location(), "--s3-endpoint", c.Store.URL, "--once")
-	known.Bug(t, copied.is(0, "with 1 file"))
+	known.Bug(t, copied.is(0, "with 1 file"), "got 1")
 }
