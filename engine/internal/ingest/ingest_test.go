@@ -55,6 +55,10 @@ func TestEscapesAreUndone(t *testing.T) {
 
 func TestBadLineIsNamedAndTheOthersAreSaved(t *testing.T) {
 	t.Parallel()
+	inFakeTime(t, testBadLineIsNamedAndTheOthersAreSaved) // A crowded machine would let a long line pass its deadline.
+}
+
+func testBadLineIsNamedAndTheOthersAreSaved(t *testing.T) {
 	var tags string
 	for i := range 1001 {
 		tags += fmt.Sprintf(",t%d=v", i)
