@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/garbage"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // A DELETE in a bucket with versioning leaves the rows in an old version, until the bucket's own rule expires that. The state
@@ -38,7 +40,29 @@ func newVersionPass(view *state.View) versionPass {
 			pass.waiting[erasure.Delete.Index] = erasure.VersionsUntil
 		}
 	}
+	if len(pass.waiting) > 0 {
+		pass.left = append(pass.left, deletedWithNoVersion(view)...)
+	}
 	return pass
+}
+
+// deletedWithNoVersion returns the keys of the adopted originals that have been deleted by their key alone. One from before
+// versioning was turned on is then an old version, outside every prefix of the cluster.
+func deletedWithNoVersion(view *state.View) (keys []string) {
+	add := func(t garbage.Tombstone) {
+		if alias, _ := model.ParseAlias(t.Key); alias.VersionID == "" {
+			keys = append(keys, alias.Object)
+		}
+	}
+	for t := range view.Jobs().Released() {
+		if !model.IsKept(t.Key) {
+			add(t)
+		}
+	}
+	for t := range view.Jobs().ErasedOriginals() {
+		add(t)
+	}
+	return keys
 }
 
 // take reports whether the pass has gone on past a page, whose oldest deletion is at a time.

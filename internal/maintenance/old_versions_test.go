@@ -2,10 +2,12 @@ package maintenance
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/state/statetest"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -46,4 +48,20 @@ func TestADeleteWaitsForTheVersionsThatWereOldWhenItsObjectsWent(t *testing.T) {
 		store.deletedAt.Store(later.UnixNano())
 		c.until("only later versions are left", settings.Horizon, func() bool { return !waits() })
 	})
+}
+
+func TestAPassThroughTheVersionsAsksForOriginalsThatHadNone(t *testing.T) {
+	log := statetest.New(t)
+	var files []model.File
+	for key, version := range map[string]string{"old/before.parquet": "", "old/after.parquet": "v1"} {
+		alias := model.Alias{Object: key, ID: log.ID(), ETag: "etag", VersionID: version, Owned: true}
+		files = append(files, model.File{ID: alias.ID, Key: alias.Key(), Table: "wind", Rows: 1, Bytes: 1})
+	}
+	if err := log.Apply(log.Encode(model.Change{AsOf: log.State.Position().Index, Add: files})).Err(); err != nil {
+		t.Fatal(err)
+	}
+	log.Commit(nil, files)
+	if keys := deletedWithNoVersion(log.State.View()); !slices.Equal(keys, []string{"old/before.parquet"}) {
+		t.Errorf("it asks for %q", keys)
+	}
 }

@@ -14,15 +14,15 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-func (r *rig) addStandby(name string) {
-	request := &api.AddStandbyRequest{Id: model.NewID().String(), Name: name, Location: "s3://second/" + name}
+func (r *rig) addStandby() {
+	request := &api.AddStandbyRequest{Id: model.NewID().String(), Name: "north", Location: "s3://second/north"}
 	_, err := api.NewRecoveryServiceClient(http.DefaultClient, r.reading().url).AddStandby(r.t.Context(), connect.NewRequest(request))
 	r.check(err)
 }
 
 func TestAStandbyIsInTheMetricsBeforeAnyMirrorHasRun(t *testing.T) {
 	r := start(t)
-	r.addStandby("north")
+	r.addStandby()
 	if exported := r.scrape(); !strings.Contains(exported, `keelson_standby_lag_seconds{standby="north"}`) {
 		t.Error(exported)
 	}
@@ -30,7 +30,7 @@ func TestAStandbyIsInTheMetricsBeforeAnyMirrorHasRun(t *testing.T) {
 
 func TestANodeThatIsCutOffDoesNotUnderstateAStandbysLag(t *testing.T) {
 	r := start(t)
-	r.addStandby("north")
+	r.addStandby()
 	const metric = `keelson_standby_lag_seconds{standby="north"} `
 	recovery := api.NewRecoveryServiceClient(http.DefaultClient, r.url)
 	listed := func() *api.Standby {
@@ -59,7 +59,7 @@ func TestANodeThatIsCutOffDoesNotUnderstateAStandbysLag(t *testing.T) {
 // A follower's freshness is confirmed with no sync, and a tick needs one.
 func TestAFreshNodeWhoseTicksAreNotSavedDoesNotUnderstateAStandbysLag(t *testing.T) {
 	r := start(t)
-	r.addStandby("north")
+	r.addStandby()
 	recovery := api.NewRecoveryServiceClient(http.DefaultClient, r.url)
 	added := time.Unix(0, r.solo.Replica.View().Jobs().Standbys()[0].At)
 	time.Sleep(time.Until(added.Add(service.BetweenTicks + 200*time.Millisecond)))

@@ -98,7 +98,7 @@ func startWithEveryMetric(t *testing.T, table string) *rig {
 	r := start(t)
 	r.setRollup(table)
 	r.add(table, 1)
-	r.addStandby("north")
+	r.addStandby()
 	r.refuseForAMinute("gateway", "it is revoked")
 	r.await("the tables are weighed, and a request is counted", func() bool {
 		exported := r.scrape()

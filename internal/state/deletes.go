@@ -50,13 +50,21 @@ func (s *State) InheritErased(later *View, erasures iter.Seq[*logpb.Erasure]) {
 
 // ToSettle returns some deletes that the leader has yet to settle, although their objects are gone and their tags hashed.
 func (v *View) ToSettle() (due []*logpb.RowDelete) {
+	var gone []*logpb.Erasure
 	for e := range v.jobs.Erased() {
 		awaitsHash := len(e.Delete.Tags) > 0 && erasures.TagKey(e.Delete) == "" && !tables.MaySpare(e)
 		if e.Settled || awaitsHash || !v.jobs.Deleted(e) || !v.jobs.Swept(e, v.settings) || len(v.jobs.HoldsOver(e, jobs.Clock(v.clock))) > 0 {
 			continue
 		}
-		if due = append(due, e.Delete); len(due) == jobs.MaxFiles {
-			break
+		gone = append(gone, e)
+	}
+	if len(gone) == 0 {
+		return nil
+	}
+	kept := v.jobs.KeptFor(gone, 1)
+	for _, e := range gone {
+		if _, waits := kept[e]; !waits && len(due) < jobs.MaxFiles {
+			due = append(due, e.Delete)
 		}
 	}
 	return due

@@ -14,7 +14,7 @@ func AwaitVersions(deletions []*api.Deletion, erasures []*logpb.Erasure, keepsVe
 		case d.State != "erased":
 		case e.VersionsUntil != 0:
 			d.State, d.WaitsFor = "removed", "the bucket to expire the old versions of the objects that were deleted before "+spans.FormatTime(e.VersionsUntil)+
-				". That takes a lifecycle rule, and s3:ListBucketVersions for the writers to see it"
+				". That takes a lifecycle rule, also for the folders of adopted originals, and s3:ListBucketVersions for the writers to see it"
 		case keepsVersions && !e.Settled:
 			d.State, d.WaitsFor = "removed", "the leader to look for old versions of its objects, which it does once any upgrade is finished"
 		}
