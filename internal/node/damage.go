@@ -41,8 +41,10 @@ func (n *Node) awaitDispensable(ctx context.Context, damage error) error {
 	n.cfg.Logger.Error("the data directory is damaged", "dir", n.dir.path, "error", damage)
 	n.announce(waiting)
 	id, _ := n.dir.readIdentity(n.cfg.Name, n.cfg.Role) // If that is what is damaged, it names no cluster.
+	stirrer := n.newStirrer(doubtPatience) // Writers that are awake show themselves sooner.
+	defer stirrer.calls.Wait()
 	for pace, looks := new(discovery.Pace), 1; ; looks++ {
-		if dispensable, err := n.dispensable(ctx, id, pace); dispensable || err != nil {
+		if dispensable, err := n.dispensable(ctx, id, pace, stirrer); dispensable || err != nil {
 			return err
 		}
 		if looks == looksPerRead && disk.Unreadable(damage) {
@@ -54,7 +56,7 @@ func (n *Node) awaitDispensable(ctx context.Context, damage error) error {
 	}
 }
 
-func (n *Node) dispensable(ctx context.Context, id identity, pace *discovery.Pace) (bool, error) {
+func (n *Node) dispensable(ctx context.Context, id identity, pace *discovery.Pace, stirrer *stirrer) (bool, error) {
 	if id.Epoch == 0 {
 		claim, err := discovery.ReadClaim(ctx, n.records)
 		if restored := claim.Founder == 0; err != nil || restored {
@@ -67,5 +69,6 @@ func (n *Node) dispensable(ctx context.Context, id identity, pace *discovery.Pac
 		return false, err
 	}
 	witnesses, err := discovery.Witnesses(ctx, n.cfg.Runtime, n.records, id.Cluster)
+	stirrer.stir(ctx, id, witnesses)
 	return err == nil && pace.Saving(witnesses), nil
 }

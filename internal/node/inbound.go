@@ -28,6 +28,8 @@ func (n *Node) Serve(call peer.Call) {
 		w.serveFiles(call)
 	case kind == peer.Errand:
 		w.serveErrand(call)
+	case kind == peer.Stir:
+		w.serveStir(call)
 	default:
 		call.Decline(n.cfg.Name + " knows no such kind of connection")
 	}

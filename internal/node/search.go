@@ -72,6 +72,8 @@ func (n *Node) led() bool {
 // search looks in the bucket for writers while this node has no leader, and checks that the bucket
 // is still this cluster's.
 func (n *Node) search(ctx context.Context, id identity, introduce func(roster.Member)) error {
+	stirrer := n.newStirrer(0)
+	defer stirrer.calls.Wait()
 	// The first search comes at once. A later one waits a round, which a mere election does not last.
 	for wait, lost := timers.MinSearch, true; ; {
 		switch {
@@ -79,7 +81,7 @@ func (n *Node) search(ctx context.Context, id identity, introduce func(roster.Me
 			wait, lost = timers.MinSearch, false
 			n.endDoubt()
 		case lost:
-			if err := n.searchOnce(ctx, id, introduce); err != nil {
+			if err := n.searchOnce(ctx, id, stirrer, introduce); err != nil {
 				return err
 			}
 			if d := n.doubt.Load(); d == nil || n.cfg.Runtime.Now().Sub(d.since) >= doubtPatience {
@@ -94,7 +96,7 @@ func (n *Node) search(ctx context.Context, id identity, introduce func(roster.Me
 	}
 }
 
-func (n *Node) searchOnce(ctx context.Context, id identity, introduce func(roster.Member)) error {
+func (n *Node) searchOnce(ctx context.Context, id identity, stirrer *stirrer, introduce func(roster.Member)) error {
 	// A bucket that was this cluster's and has been emptied is still its own, and the writers fill it again.
 	emptied := func(err error) bool { return errors.Is(err, errNoCluster) && *n.home.Load() == n.cfg.Place.String() }
 	if reached, err := n.checkClaim(ctx, id); err != nil && !emptied(err) || !reached {
@@ -106,11 +108,15 @@ func (n *Node) searchOnce(ctx context.Context, id identity, introduce func(roste
 		return nil
 	}
 	n.reviewDoubt(witnesses)
+	var unshown []discovery.Witness
 	for _, witness := range witnesses {
 		if n.mayTalkTo(witness.Member()) {
 			introduce(witness.Member())
+		} else {
+			unshown = append(unshown, witness)
 		}
 	}
+	stirrer.stir(ctx, id, unshown)
 	return nil
 }
 

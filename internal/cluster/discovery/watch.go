@@ -10,7 +10,7 @@ import (
 
 // Users tells which writers use this bucket, from one look at the witnesses after another. A copy of
 // a bucket holds the original's witnesses, with addresses that answer. But they name another place,
-// and they stand still, while a running writer rewrites its own every second.
+// and they stand still, while a running writer rewrites its own every second, unless it rests.
 //
 // A Users never changes. The zero value knows of none.
 type Users struct {

@@ -91,6 +91,9 @@ const Files Kind = "files"
 // Errand has another writer make one call to the bucket.
 const Errand Kind = "errand"
 
+// Stir ends the writers' rest, so that their witnesses change again. It carries nothing, and joins nothing.
+const Stir Kind = "stir"
+
 // Identity is who is at one end of a connection.
 type Identity struct {
 	roster.Member
