@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -98,7 +97,7 @@ func Open(ctx context.Context, cfg Config) (*S3, error) {
 		location: location, clock: new(storeClock), traffic: newTraffic(logger, location.Prefix),
 		keys: &keyring{load: load, logger: logger, source: settings.Credentials, loaded: time.Now()},
 	}
-	skew := new(atomic.Int64)
+	skew := new(skew)
 	s.versions = &shedder{at: location, logger: logger}
 	// The settings' client is newHTTPClient's, with any roots that AWS_CA_BUNDLE names.
 	tuned := func(change func(*http.Transport)) func(*s3.Options) {

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -53,6 +54,46 @@ func TestAGatewaysWrongDateFailsNoRequest(t *testing.T) {
 		store, _ := scripted(t, clocked(0, ahead))
 		for range 3 {
 			wantBody(t, store, "k", "")
+		}
+	}
+}
+
+// behindGateway gives every reply a Date that is so far ahead, and denies one key.
+func behindGateway(store, gateway time.Duration) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		now := time.Now().UTC()
+		w.Header().Set("Date", now.Add(gateway).Format(http.TimeFormat))
+		signed, _ := time.Parse("20060102T150405Z", r.Header.Get("X-Amz-Date"))
+		switch {
+		case signed.Sub(now.Add(store)).Abs() > 15*time.Minute:
+			refuse(http.StatusForbidden, "RequestTimeTooSkewed")(w, r)
+		case strings.HasSuffix(r.URL.Path, "/denied"):
+			refuse(http.StatusForbidden, "AccessDenied")(w, r)
+		default:
+			w.Header().Set("ETag", `"e"`)
+		}
+	}
+}
+
+func TestADenialWithAGatewaysWrongDateLocksNobodyOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		store, gateway time.Duration
+		requests       int
+	}{
+		"a gateway that is ahead":  {0, time.Hour, 8},
+		"a gateway that is behind": {0, -time.Hour, 8},
+		"a node that is behind":    {time.Hour, time.Hour, 7},
+	} {
+		store, requests := scripted(t, behindGateway(c.store, c.gateway))
+		for range 2 {
+			wantBody(t, queued(store), "k", "")
+			if _, _, err := store.Get(t.Context(), "denied"); !errors.Is(err, bucket.ErrDenied) {
+				t.Errorf("%s: the denied key gets %v", name, err)
+			}
+			wantBody(t, queued(store), "k", "")
+		}
+		if got := int(requests.Load()); got != c.requests {
+			t.Errorf("%s: six calls made %d requests", name, got)
 		}
 	}
 }

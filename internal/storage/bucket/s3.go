@@ -75,6 +75,9 @@ func (s *S3) put(ctx context.Context, r Request) (Reply, error) {
 		in.IfMatch = &r.ETag
 	}
 	ctx = context.WithValue(ctx, sinceKey{}, r.Since)
+	if r.flaw != noFlaw {
+		ctx = context.WithValue(ctx, flawedKey{}, r.flaw)
+	}
 	out, err := s.client.PutObject(ctx, in, withContentMD5(r.flaw), func(o *s3.Options) {
 		if o.HTTPClient = (followsUploads{o.HTTPClient, r.Moved}); r.flaw == lateBody {
 			o.HTTPClient = delaysBodies{o.HTTPClient}

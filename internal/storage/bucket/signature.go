@@ -18,24 +18,42 @@ const SignatureLife = 15 * time.Minute
 // signatureRefusals are the statuses with which stores refuse the time of a signature.
 var signatureRefusals = []int{http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden}
 
+// dateNoise is how much two replies may differ in what they say of the same clock.
+const dateNoise = 5 * time.Second
+
+// skew is how far the time of a signature is put ahead of this node's clock.
+type skew struct {
+	// accepted is the last with which the store took a request.
+	present, accepted atomic.Int64
+}
+
 // learnsSkew notes how far the store's clock is ahead of this node's, but only when a signature may have been
 // refused. A time that the store accepts needs no correction, whatever Date a gateway puts on the reply.
 type learnsSkew struct {
 	s3.HTTPClient
-	skew *atomic.Int64
+	skew *skew
 }
 
 func (c learnsSkew) Do(r *http.Request) (*http.Response, error) {
+	used := c.skew.present.Load()
 	reply, err := c.HTTPClient.Do(r)
-	if err != nil || !slices.Contains(signatureRefusals, reply.StatusCode) {
+	if err != nil || reply.StatusCode >= http.StatusInternalServerError || r.Context().Value(flawedKey{}) != nil {
 		return reply, err
 	}
-	date, err := http.ParseTime(reply.Header.Get("Date"))
-	if err == nil {
-		c.skew.Store(int64(time.Until(date)))
+	if !slices.Contains(signatureRefusals, reply.StatusCode) {
+		c.skew.accepted.Store(used)
+	} else if date, err := http.ParseTime(reply.Header.Get("Date")); err == nil {
+		next := time.Until(date)
+		if (next - time.Duration(used)).Abs() < dateNoise { // It was signed by that very Date, which may thus be a gateway's.
+			next = time.Duration(c.skew.accepted.Load())
+		}
+		c.skew.present.Store(int64(next))
 	}
 	return reply, nil
 }
+
+// flawedKey is that of a context's value, which is set if its Request is meant to be refused.
+type flawedKey struct{}
 
 // sinceKey is that of a context's value, which is the Since of its Request.
 type sinceKey struct{}
@@ -43,13 +61,13 @@ type sinceKey struct{}
 // skewedSigner signs for the time that learnsSkew has found, or for the Since of a request that has one.
 type skewedSigner struct {
 	s3.HTTPSignerV4
-	skew  *atomic.Int64
+	skew  *skew
 	clock *storeClock
 }
 
 func (s skewedSigner) SignHTTP(ctx context.Context, key aws.Credentials, r *http.Request, hash, service, region string, _ time.Time, options ...func(*v4.SignerOptions)) error {
 	now := time.Now()
-	at := now.Round(0).Add(time.Duration(s.skew.Load()))
+	at := now.Round(0).Add(time.Duration(s.skew.present.Load()))
 	if since, _ := ctx.Value(sinceKey{}).(time.Time); !since.IsZero() {
 		at = notAhead(at, s.clock.read(now)).Add(-age(since, now))
 	}
