@@ -35,6 +35,8 @@ type Writer struct {
 	Led uint64
 	// Priority is the operator's preference.
 	Priority uint32
+	// Losses is its count of LostTerms. Only a leader that it outranks is told.
+	Losses int
 	// Away is the round trip to it, and Age is how long its process has run.
 	Away, Age time.Duration
 	// Outdated is how much older its pulse may be than one that had come over instant links.

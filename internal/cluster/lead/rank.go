@@ -102,12 +102,12 @@ func (c candidate) favour() int64 {
 }
 
 // favourite returns the candidate of the highest priority above the leader's that is healthy, or fares no worse than
-// the leader, which has held its place for so long. It must wait twice as long for each of its own failures, so one
-// that comes and goes, or that leading makes sick, costs little.
+// the leader, which has held its place for so long. It must wait twice as long for each of its own failures, and for each
+// lost term but the first. So one that comes and goes, or that leading makes sick, costs little.
 func favourite(o *Observation, r results, ranked []candidate, held time.Duration) (best candidate, found bool) {
 	best.Priority = o.Self.Priority
 	for _, c := range ranked {
-		if c.Priority <= best.Priority || held < timers.FirstBar<<min(c.GetFailures(), 6) {
+		if c.Priority <= best.Priority || held < timers.FirstBar<<min(int(c.GetFailures())+max(c.Losses-1, 0), 6) {
 			continue
 		}
 		own := candidate{Writer: o.Self, health: o.Self.GetHealth().Model(), shared: c.shared}
@@ -130,4 +130,20 @@ func (c candidate) cost() float64 {
 
 func allStarved(candidates []candidate) bool {
 	return len(candidates) > 0 && !slices.ContainsFunc(candidates, func(c candidate) bool { return c.health.CPU < 1 })
+}
+
+// LostTerms counts the latest terms of a writer that it has lost by a crash or a silence. The count goes back to one that it
+// gave up when asked, or held for timers.Forgotten. It goes by the log's record, since such a writer may never learn why it lost.
+func LostTerms(terms []roster.Term, name string) (lost int) {
+	for i := len(terms) - 2; i >= 0; i-- {
+		term, next := terms[i], terms[i+1]
+		switch {
+		case term.Leader != name:
+		case next.Since.Sub(term.Since) >= timers.Forgotten, next.Reason == ReasonTransfer, next.Reason == ReasonShutdown:
+			return lost
+		case next.Reason == ReasonCrash, next.Reason == ReasonSilence:
+			lost++
+		}
+	}
+	return lost
 }

@@ -35,6 +35,11 @@ func (c *Core) observation() *lead.Observation {
 		}
 	}
 	if c.leading != nil {
+		for i, w := range o.Peers {
+			if w.Priority > o.Self.Priority {
+				o.Peers[i].Losses = lead.LostTerms(c.roster.Terms, c.peers.byID[w.ID].Name)
+			}
+		}
 		o.Commit, o.Reconfigured = c.hard.GetCommit(), c.leading.rosterIndex
 		o.Working, o.Unheard = c.enough(c.atWork) || c.lacksOnlyTheLedger(), c.quorums.Quorum(c.live) && !c.quorums.Quorum(c.atWork)
 	}
