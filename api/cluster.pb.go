@@ -174,7 +174,9 @@ type Report struct {
 	// For a writer that has yet to catch up since it started, and so has no staleness: how long ago it started.
 	CatchingUpFor *durationpb.Duration `protobuf:"bytes,58,opt,name=catching_up_for,json=catchingUpFor,proto3" json:"catching_up_for,omitempty"`
 	// Why a saved change may have been lost as this writer started.
-	Loss          string `protobuf:"bytes,59,opt,name=loss,proto3" json:"loss,omitempty"`
+	Loss string `protobuf:"bytes,59,opt,name=loss,proto3" json:"loss,omitempty"`
+	// From a leader: work of its own that is no job and keeps failing, with the last error.
+	FailingChore  string `protobuf:"bytes,60,opt,name=failing_chore,json=failingChore,proto3" json:"failing_chore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +375,13 @@ func (x *Report) GetCatchingUpFor() *durationpb.Duration {
 func (x *Report) GetLoss() string {
 	if x != nil {
 		return x.Loss
+	}
+	return ""
+}
+
+func (x *Report) GetFailingChore() string {
+	if x != nil {
+		return x.FailingChore
 	}
 	return ""
 }
@@ -1847,7 +1856,7 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"safeToStop\x12\x1f\n" +
 	"\bpriority\x18\a \x01(\rH\x00R\bpriority\x88\x01\x01\x124\n" +
 	"\x16critical_zones_without\x18\b \x03(\tR\x14criticalZonesWithoutB\v\n" +
-	"\t_priority\"\xd6\x06\n" +
+	"\t_priority\"\xfb\x06\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04live\x18\x01 \x01(\bR\x04live\x123\n" +
 	"\asilence\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\asilence\x12#\n" +
@@ -1874,7 +1883,8 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\x0epoints_refused\x183 \x01(\x04R\rpointsRefused\x12\x18\n" +
 	"\arefusal\x184 \x01(\tR\arefusal\x12A\n" +
 	"\x0fcatching_up_for\x18: \x01(\v2\x19.google.protobuf.DurationR\rcatchingUpFor\x12\x12\n" +
-	"\x04loss\x18; \x01(\tR\x04loss\"\xe7\x01\n" +
+	"\x04loss\x18; \x01(\tR\x04loss\x12#\n" +
+	"\rfailing_chore\x18< \x01(\tR\ffailingChore\"\xe7\x01\n" +
 	"\bSettings\x12<\n" +
 	"\fdelete_grace\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\vdeleteGrace\x128\n" +
 	"\n" +

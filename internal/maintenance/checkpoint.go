@@ -50,7 +50,7 @@ func (l *leader) checkpoint(ctx context.Context) time.Duration {
 	}
 	l.checkpointer.begun = l.Runtime.Now()
 	job := l.newJob(jobs.Checkpoint, "", model.Span{})
-	l.checkpointer.searchStrays(ctx, l.tasks)
+	l.searchStrays(ctx)
 	base, failure := l.checkpointer.findBase(ctx, view)
 	if failure != nil {
 		// As a failed job it backs off, and is shown to the operator.

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -132,14 +131,11 @@ func (c *checkpointer) readPack(ctx context.Context, pack *logpb.Pack) error {
 
 // searchStrays starts to look for the objects that jobs which never landed, or an earlier epoch, have left
 // behind. No checkpoint waits for that.
-func (c *checkpointer) searchStrays(ctx context.Context, tasks machine.Group) {
-	if now := c.Runtime.Now(); c.searched.IsZero() || now.Sub(c.searched) >= straySearchInterval {
+func (l *leader) searchStrays(ctx context.Context) {
+	c, now := &l.checkpointer, l.Runtime.Now()
+	if c.searched.IsZero() || now.Sub(c.searched) >= straySearchInterval {
 		c.searched = now
-		tasks.Go(func() {
-			if err := c.listStrays(ctx); err != nil && ctx.Err() == nil {
-				c.Logger.Warn("cannot list what old checkpoints have left in the bucket", "error", err)
-			}
-		})
+		l.startChore(ctx, findingStrays, func() error { return c.listStrays(ctx) })
 	}
 }
 

@@ -13,7 +13,9 @@ import (
 // followErasures takes the last steps of the deletes that have finished.
 func (l *leader) followErasures(ctx context.Context) time.Duration {
 	l.hashErased(ctx)
-	l.settleErased(ctx)
+	if settle := func() error { return l.settleErased(ctx) }; !l.choreRuns[forgettingNames].Load() && settle() != nil {
+		l.startChore(ctx, forgettingNames, settle)
+	}
 	return l.checkOriginals(ctx)
 }
 
@@ -36,18 +38,17 @@ func (l *leader) hashErased(ctx context.Context) {
 }
 
 // settleErased has the bucket's records forget those values too, and notes whether old versions are left to wait for.
-func (l *leader) settleErased(ctx context.Context) {
+func (l *leader) settleErased(ctx context.Context) error {
 	view := l.Replica.View()
 	if view.Level() < level.Eight {
-		return
+		return nil
 	}
 	due := view.ToSettle()
 	if len(due) == 0 {
-		return
+		return nil
 	}
 	if err := past.ForgetNames(ctx, l.Runtime, l.Bucket, view, due); err != nil {
-		l.Logger.Warn("cannot replace erased names in the bucket's records", "error", err)
-		return
+		return err
 	}
 	settled := &logpb.JobsCommand_Settled{}
 	for _, d := range due {
@@ -57,6 +58,7 @@ func (l *leader) settleErased(ctx context.Context) {
 		settled.VersionsUntil = max(l.Bucket.Time().UnixNano(), view.Clock().Wall) + int64(dateSlack)
 	}
 	l.noteSettled(ctx, settled)
+	return nil
 }
 
 func (l *leader) noteSettled(ctx context.Context, settled *logpb.JobsCommand_Settled) {

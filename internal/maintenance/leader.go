@@ -37,7 +37,9 @@ type leader struct {
 	checkpointer checkpointer
 	// nextTrim is when the archive is next trimmed, or zero until this term has written a checkpoint.
 	nextTrim time.Time
-	trimming atomic.Bool
+
+	// choreRuns is set for each that startChore has under way.
+	choreRuns [choreCount]atomic.Bool
 }
 
 func newLeader(w *Runner, term Term) *leader {
@@ -76,8 +78,8 @@ func (l *leader) run(ctx context.Context) error {
 	}
 	openDue() // A chore that began the first swap would make those windows wait for a second.
 	l.tasks.Go(func() { l.ensureGate(ctx) })
-	for _, chore := range []func(context.Context) time.Duration{l.collect, l.sweep, l.checkpoint, l.followErasures, l.awaitVersions()} {
-		l.tasks.Go(func() { l.repeat(ctx, chore) })
+	for _, turn := range []func(context.Context) time.Duration{l.collect, l.sweep, l.checkpoint, l.followErasures, l.awaitVersions()} {
+		l.tasks.Go(func() { l.repeat(ctx, turn) })
 	}
 	s.schedule(ctx)
 	return context.Cause(ctx)

@@ -97,10 +97,13 @@ func (l *leader) awaitVersions() func(context.Context) time.Duration {
 		if len(pass.waiting) == 0 {
 			return rest
 		}
-		oldest, next, err := l.Versions.OldestDeletion(ctx, pass.left[0], pass.after)
-		if err != nil {
-			l.Logger.Warn("cannot see whether the old versions of erased objects have expired", "error", err)
-		}
+		var oldest time.Time
+		var next string
+		var err error
+		l.persist(ctx, watchingVersions, func() error {
+			oldest, next, err = l.Versions.OldestDeletion(ctx, pass.left[0], pass.after)
+			return err
+		})
 		if err != nil || !pass.take(oldest, next) {
 			return rest
 		}

@@ -37,6 +37,7 @@ type Runner struct {
 	// leading is the progress of its last term.
 	leading     atomic.Pointer[progress]
 	heldUp      heldUp
+	chores      failingChores
 	trials      trials
 	comparisons *comparisons
 	folds       *plan.Folds

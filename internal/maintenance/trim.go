@@ -28,14 +28,9 @@ func (l *leader) trimIfDue(ctx context.Context, view *state.View) {
 	switch {
 	case l.nextTrim.IsZero() && !inheritsTrim(view):
 		l.nextTrim = now
-	case !now.Before(l.nextTrim) && l.trimming.CompareAndSwap(false, true):
+	case !now.Before(l.nextTrim) && !l.choreRuns[trimming].Load():
 		l.nextTrim = now.Add(trimInterval(view))
-		l.tasks.Go(func() {
-			defer l.trimming.Store(false)
-			if err := l.trimArchives(ctx, view); err != nil && ctx.Err() == nil {
-				l.Logger.Warn("cannot trim the archive", "error", err)
-			}
-		})
+		l.startChore(ctx, trimming, func() error { return l.trimArchives(ctx, l.Replica.View()) })
 	}
 }
 

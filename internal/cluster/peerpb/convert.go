@@ -132,14 +132,14 @@ func NewFaults(f roster.Faults) *Faults {
 	if f == (roster.Faults{}) {
 		return nil
 	}
-	return &Faults{Uploads: f.Uploads, Ledger: f.Ledger, Throttled: f.Throttled, Holdup: clip(f.Holdup, maxHoldupBytes), Loss: f.Loss}
+	return &Faults{Uploads: f.Uploads, Ledger: f.Ledger, Throttled: f.Throttled, Holdup: clip(f.Holdup, maxHoldupBytes), Loss: f.Loss, Chore: clip(f.Chore, maxHoldupBytes)}
 }
 
 // Model is the inverse of NewFaults.
 func (f *Faults) Model() roster.Faults {
 	return roster.Faults{
 		Uploads: f.GetUploads(), Ledger: f.GetLedger(), Throttled: f.GetThrottled(),
-		Holdup: clip(f.GetHoldup(), maxHoldupBytes), Loss: clip(f.GetLoss(), maxHoldupBytes),
+		Holdup: clip(f.GetHoldup(), maxHoldupBytes), Loss: clip(f.GetLoss(), maxHoldupBytes), Chore: clip(f.GetChore(), maxHoldupBytes),
 	}
 }
 

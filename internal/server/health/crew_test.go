@@ -58,6 +58,7 @@ func TestStatusVouchesOnlyForWritersThatWouldGoOnSaving(t *testing.T) {
 		"one has just started":   {[]roster.Report{up, up, starting(time.Second)}, "3", 0, nil},
 		"it never catches up":    {[]roster.Report{up, up, starting(time.Minute)}, "3", 0, []string{writerStalled}},
 		"a writer is throttled":  {[]roster.Report{up, {Live: true, Faults: roster.Faults{Throttled: true}}, up}, "123", 1, []string{bucketThrottled}},
+		"a chore fails":          {[]roster.Report{up, {Live: true, Faults: roster.Faults{Chore: "cannot trim"}}, up}, "123", 1, []string{maintenanceStuck}},
 		"the gate fails":         {[]roster.Report{up, {Live: true, Faults: roster.Faults{Holdup: "the gate fails"}}, up}, "123", 1, []string{maintenanceStuck}},
 	} {
 		members, reports := servertest.Fleet(len(c.writers), 0)

@@ -175,6 +175,8 @@ func (p *problems) inLiveVoter(m *api.Member, led bool) {
 	}
 	if m.Report.Holdup != "" {
 		p.add(maintenanceStuck, "All maintenance waits, checkpoints included. On %s, %s.", m.Name, m.Report.Holdup)
+	} else if m.Report.FailingChore != "" {
+		p.add(maintenanceStuck, "Other maintenance goes on, but %s %s.", m.Name, m.Report.FailingChore)
 	}
 	bound, sick := m.Report.Staleness.AsDuration(), m.Report.Health.GetSick()
 	switch starting := m.Report.CatchingUpFor.AsDuration(); {

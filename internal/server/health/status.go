@@ -136,7 +136,7 @@ func reportOf(role model.Role, r roster.Report, furthest uint64) *api.Report {
 	if h := r.Health; role == model.Writer {
 		report.Health = &api.Health{Cpu: h.CPU, Disk: h.Disk, Bucket: h.Bucket, Load: h.Load}
 		report.Settings, report.Leaving, report.EpochInDoubt = settingsOf(r.Settings), r.Leaving, r.EpochInDoubt
-		report.Throttled, report.Loss = r.Faults.Throttled, r.Faults.Loss
+		report.Throttled, report.Loss, report.FailingChore = r.Faults.Throttled, r.Faults.Loss, r.Faults.Chore
 		if r.Staleness == model.UnknownStaleness && r.Uptime > 0 {
 			report.CatchingUpFor = durationpb.New(r.Uptime)
 		}

@@ -91,6 +91,8 @@ type Faults struct {
 	Holdup string
 	// Loss says why a saved change may have been lost as the writer started.
 	Loss string
+	// Chore is work of a leader that is no job, and keeps failing.
+	Chore string
 }
 
 // Build is the program that a member runs. The first release reports none, which leaves it zero.
