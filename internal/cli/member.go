@@ -97,6 +97,8 @@ func stalenessOf(m *api.Member) time.Duration {
 
 func standing(status *api.GetStatusResponse, m *api.Member) string {
 	switch {
+	case !m.Voter && m.Report.GetLeaving():
+		return "leaving"
 	case !m.Voter:
 		return "learner"
 	case m.Name == status.Leader:

@@ -16,4 +16,4 @@ A wrong guess: that a new leader had appended commands behind the settlement bef
 **Cost.** One round to the leader for a name that is no member's.
 
 **Test.** The third case of `TestAnAnsweredRemovalOutlastsAPowerCut`.
-What is left is the expected failure `TestARemovalThatStatusShowsOutlastsAPowerCut`.
+[`status` had the same mistake](status-drops-a-writer-too-early.md).

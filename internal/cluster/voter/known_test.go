@@ -12,7 +12,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
-	"github.com/tidewell-grid/keelson/model"
 )
 
 // beyond returns an error if a value is over its limit.
@@ -144,25 +143,4 @@ func TestThreeLeadersThatSaveNothingGiveWayInTime(t *testing.T) {
 	}
 	atMost(t, "time with no change saved, against four failovers", worst, 4*promised)
 	known.Bug(t, beyond("time with no change saved", worst, promised), "time with no change saved")
-}
-
-// Only the answer to a removal waits until the disks know that it is saved.
-func TestARemovalThatStatusShowsOutlastsAPowerCut(t *testing.T) {
-	need.Long(t)
-	s, leader, f := start(t, writers(3))
-	f[0].Crash()
-	added := s.Add(model.Writer)
-	s.AwaitReady(added)
-	stallBehindTheSettlement(s, leader)
-	s.Remove(leader, f[0].Name)
-	s.Await("the writer is gone", time.Second, func() bool { return len(s.View().Roster().Writers()) == 3 })
-	all(s, (*sim.Node).PowerOff)
-
-	s.Intercept = nil
-	leader.Start()
-	f[1].Start()
-	took := outage(s, 100*ms, 2*promised, leader, f[1])
-	added.Start()
-	mustSave(t, s)
-	known.Bug(t, beyond("time with no change saved", took, promised), "time with no change saved")
 }

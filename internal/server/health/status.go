@@ -49,6 +49,10 @@ func (m *Monitor) Status() *api.GetStatusResponse {
 		}
 		reports := news.Reports()
 		status.Members, status.Terms = MembersOf(r, reports), termsOf(r.Terms, r.Gaps)
+		if name := view.Departing(); name != "" {
+			leaving := &api.Member{Name: name, Role: string(model.Writer), Report: &api.Report{Leaving: true}}
+			status.Members = slices.Insert(status.Members, len(r.Writers()), leaving)
+		}
 		if spare := status.FailureTolerance; spare != nil && *spare >= 0 {
 			crew := crewOf(r, reports)
 			*spare, status.CriticalZones = int32(max(0, crew.spare(int(*spare)))), crew.criticalZones()
