@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/lead"
 	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/timers"
 )
 
 // maxCut is well past the time in which the writers meet one that has restarted.
@@ -48,9 +50,10 @@ func (c crew) without(absent uint64) crew {
 	return c
 }
 
-// criticalZones names the zones without which they would save nothing, or none if they save nothing as it is.
+// criticalZones names the zones without which they would save nothing, or none if they are known to save nothing as it is.
+// A strain outlasts an outage of the bucket by seconds, so it does not show that.
 func (c crew) criticalZones() []string {
-	if !c.saves() {
+	if !c.savesUnder(lead.OutOfOrder) {
 		return nil
 	}
 	var zones []string
@@ -68,9 +71,12 @@ func (c crew) outside(zone string) crew {
 	return c
 }
 
-// saves reports whether one of them could lead enough of the others. A bare majority needs the ledger too, and
-// the leader and a majority must have no doubt of the epoch.
-func (c crew) saves() bool {
+// saves reports whether they can be counted on to.
+func (c crew) saves() bool { return c.savesUnder(timers.SlowBucket) }
+
+// savesUnder reports whether one of them could lead enough of the others. A bare majority needs the ledger too, on a bucket
+// that has lately answered within some time, and the leader and a majority must have no doubt of the epoch.
+func (c crew) savesUnder(bucketWait time.Duration) bool {
 	if c.tookPoints && !c.takesPoints() {
 		return false
 	}
@@ -83,7 +89,7 @@ func (c crew) saves() bool {
 			return false
 		}
 		return c.quorums.Strong(follows) || c.quorums.Quorum(func(id uint64) bool {
-			return follows(id) && c.reports[id].Health.Bucket < 1 && !c.reports[id].Faults.Ledger
+			return follows(id) && lead.BucketWait(c.reports[id].Health) < bucketWait && !c.reports[id].Faults.Ledger
 		})
 	})
 }

@@ -49,10 +49,19 @@ func (p *problems) inZones(members []*api.Member) {
 		return
 	}
 	voters := votersAmong(members)
+	// A zone is only reported, so nobody knows that of a writer which has been down since the others started.
+	unknown := func(i uint64) bool { return members[i].Report.GetZone() == "" && !members[i].Report.GetLive() }
+	var doubted []string
 	for _, zone := range slices.Sorted(maps.Keys(zones)) {
-		if !voters.Quorum(func(i uint64) bool { return members[i].Report.GetZone() != zone }) {
+		outside := func(i uint64) bool { return members[i].Report.GetZone() != zone }
+		if !voters.Quorum(outside) {
 			p.add(zoneCritical, "The loss of zone %s would take the majority of the writers. Spread them over three zones, with fewer than half in each.", zone)
+		} else if !voters.Quorum(func(i uint64) bool { return outside(i) && !unknown(i) }) {
+			doubted = append(doubted, zone)
 		}
+	}
+	if len(doubted) > 0 {
+		p.add(zoneCritical, "The loss of zone %s may take the majority of the writers, since the zone of one that is down is unknown. Bring it back, or replace it.", strings.Join(doubted, " or "))
 	}
 }
 

@@ -1,13 +1,11 @@
 package health
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/server/servertest"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
@@ -57,11 +55,9 @@ func TestAZoneThatHoldsTheMajorityIsNamedWhileItsWritersAreSilent(t *testing.T) 
 		{Voter: true, Report: &api.Report{Live: true, Zone: "b"}},
 		{Voter: true, Report: &api.Report{}},
 	})
-	var wrong error
 	if len(found) == 0 {
-		wrong = errors.New("the silent writer is taken to be in a zone of its own")
+		t.Error("the silent writer is taken to be in a zone of its own")
 	}
-	known.Bug(t, wrong, "a zone of its own")
 }
 
 // A writer's strain outlasts an outage by seconds, and its report does not say that the bucket answers again.
@@ -77,9 +73,10 @@ func TestCriticalZonesAreNamedJustAfterAnOutageOfTheBucket(t *testing.T) {
 	if zones := criticalAt(0); len(zones) != 2 {
 		t.Fatalf("with no outage, the critical zones are %v", zones)
 	}
-	var wrong error
 	if len(criticalAt(1)) == 0 {
-		wrong = errors.New("a bare majority that saves again has no critical zone")
+		t.Error("a bare majority that saves again has no critical zone")
 	}
-	known.Bug(t, wrong, "no critical zone")
+	if zones := criticalAt(10); len(zones) != 0 {
+		t.Errorf("in an outage nothing is saved, yet the critical zones are %v", zones)
+	}
 }
