@@ -100,10 +100,7 @@ var scenes = map[string]func(*stage){
 		s.issue("node", "writer", "--out", s.Credentials("writer"), "--valid-for", "1d")
 	},
 	"operating/bucket-throttles.md": func(s *stage) {
-		config := local.Config{Writers: 3}
-		rig := fault.Attach(&config, fault.Layers{Bucket: true})
-		s.t.Cleanup(rig.Close)
-		s.openWith(config)
+		rig := s.openBehindAProxy()
 		rig.Bucket.Inject(fault.BucketFault{Status: http.StatusServiceUnavailable, Match: func(r fault.Request) bool { return strings.Contains(r.Key, "/data/") }})
 		s.run(`while :; do seq -f 'table%g power=1' 50 | curl -s --data-binary @- http://127.0.0.1:7401/write; sleep 0.1; done >/dev/null &`)
 	},
@@ -112,8 +109,11 @@ var scenes = map[string]func(*stage){
 		s.check(s.objects().Delete(s.ctx(), []string{s.files("wind")[0].Key}))
 	},
 	"operating/lost-control-object.md": func(s *stage) {
-		s.openWithData()
-		s.upload(headKey, []byte("damaged"))
+		rig := s.openBehindAProxy()
+		s.write("wind", newYear)
+		s.denial = rig.Bucket.Inject(fault.BucketFault{Status: http.StatusForbidden, Match: func(r fault.Request) bool {
+			return r.Method == http.MethodPut && strings.HasSuffix(r.Key, headKey)
+		}})
 		s.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m")
 	},
 	"operating/restore.md": func(s *stage) {
@@ -138,16 +138,16 @@ var scenes = map[string]func(*stage){
 
 // cues does what each cue in a transcript says.
 var cues = map[string]func(*stage){
-	"Start the nodes that are down.":         (*stage).startStopped,
-	"Start two more writers.":                (*stage).startStopped,
-	"The first region is lost.":              (*stage).loseTheRegion,
-	"Start three writers on the standby.":    (*stage).startOnTheStandby,
-	"Start writer-4.":                        func(s *stage) { s.addWriters("") },
-	"Start writer-6 and writer-7 in zone d.": func(s *stage) { s.addWriters("d", "d") },
-	"Stop the writers.":                      func(s *stage) { s.kill("writer-1", "writer-2", "writer-3") },
-	"Restart writer-1.":                      func(s *stage) { s.check(s.Node("writer-1").Restart()) },
-	"The bucket answers again.":              func(s *stage) { s.check(s.StartBucket(s.ctx())) },
-	"Delete _keelson/head.":                  func(s *stage) { s.check(s.objects().Delete(s.ctx(), []string{headKey})) },
+	"Start the nodes that are down.":                  (*stage).startStopped,
+	"Start two more writers.":                         (*stage).startStopped,
+	"The first region is lost.":                       (*stage).loseTheRegion,
+	"Start three writers on the standby.":             (*stage).startOnTheStandby,
+	"Start writer-4.":                                 func(s *stage) { s.addWriters("") },
+	"Start writer-6 and writer-7 in zone d.":          func(s *stage) { s.addWriters("d", "d") },
+	"Stop the writers.":                               func(s *stage) { s.kill("writer-1", "writer-2", "writer-3") },
+	"Restart writer-1.":                               func(s *stage) { s.check(s.Node("writer-1").Restart()) },
+	"The bucket answers again.":                       func(s *stage) { s.check(s.StartBucket(s.ctx())) },
+	"Allow the writers to write _keelson/head again.": func(s *stage) { s.denial.Lift() },
 	"Restart writer-1 with --delete-grace 1h.": func(s *stage) {
 		s.Node("writer-1").Flags = []string{"--delete-grace", "1h"}
 		s.check(s.Node("writer-1").Restart())
@@ -209,6 +209,8 @@ type stage struct {
 	second local.Store
 	// actual has pairs of a text in the page's commands, and what takes its place on this cluster.
 	actual []string
+	// denial is a fault of the bucket that the page has the operator mend.
+	denial *fault.Injection
 }
 
 func (s *stage) perform(scene func(*stage)) {
@@ -233,6 +235,14 @@ func (s *stage) openWith(config local.Config) {
 }
 
 func (s *stage) open() { s.openWith(local.Config{Writers: 3, Readers: 1}) }
+
+func (s *stage) openBehindAProxy() *fault.Rig {
+	config := local.Config{Writers: 3}
+	rig := fault.Attach(&config, fault.Layers{Bucket: true})
+	s.t.Cleanup(rig.Close)
+	s.openWith(config)
+	return rig
+}
 
 func (s *stage) openWithData() {
 	s.open()

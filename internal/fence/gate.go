@@ -28,7 +28,7 @@ const (
 )
 
 // ErrHeadMissing stops maintenance: without the head, only an archive can show that this log is the latest.
-var ErrHeadMissing = errors.New(layout.HeadKey + " has been deleted; put it back, or restore the cluster")
+var ErrHeadMissing = errors.New(layout.HeadKey + " has been deleted or damaged; put it back, or restore the cluster")
 
 // Gate is one term's hold on the head.
 type Gate struct {
@@ -175,7 +175,9 @@ func (g *Gate) read(ctx context.Context) error {
 	view := g.View()
 	switch {
 	case errors.Is(err, bucket.ErrNotFound) && (g.etag != "" || view.Jobs().Gated()):
-		return g.doWithoutHead(ctx)
+		return g.doWithoutHead(ctx, "")
+	case errors.Is(err, layout.ErrHeadDamaged):
+		return g.doWithoutHead(ctx, etag)
 	case errors.Is(err, bucket.ErrNotFound):
 		return nil
 	case err != nil:

@@ -10,13 +10,16 @@ import (
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 )
 
+// headOfALaterFormat stops every leader, since none may replace it.
+const headOfALaterFormat = `{"format":1000}`
+
 func TestAGateThatKeepsFailingIsNamedUntilItWorks(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		leader := c.elect()
 		c.sleep(time.Second)
 		head, _, err := c.store.Get(c.ctx, layout.HeadKey)
 		c.check(err)
-		c.replaceHead([]byte("damaged"))
+		c.replaceHead([]byte(headOfALaterFormat))
 		c.sleep(checkpointInterval + lastingHoldup/2)
 		c.equal("the holdup at first", leader.runner.Holdup(), "")
 		c.until("it is named", lastingHoldup, func() bool { return strings.Contains(leader.runner.Holdup(), layout.HeadKey) })
@@ -57,7 +60,7 @@ func TestAGateThatFailsThroughShortTermsIsNamedUntilItWorks(t *testing.T) {
 		c.leadInTurn(writers, 3, unnamed)
 		head, _, err := c.store.Get(c.ctx, layout.HeadKey)
 		c.check(err)
-		c.replaceHead([]byte("damaged"))
+		c.replaceHead([]byte(headOfALaterFormat))
 		c.leadInTurn(writers, 3, unnamed)
 		c.leadInTurn(writers, 3, func(leader *node) {
 			c.equal("it is named", strings.Contains(leader.runner.Holdup(), layout.HeadKey), true)

@@ -29,6 +29,20 @@ func TestMaintenanceGoesOnAfterTheHeadIsLost(t *testing.T) {
 	}
 }
 
+func TestADamagedHeadIsReplacedOnlyOnceTheArchiveVouchesForTheLog(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		unvouched := c.elect(func(n *node) { n.unarchived = true })
+		c.sleep(time.Second)
+		c.replaceHead([]byte("damaged"))
+		c.dueWindow()
+		c.sleep(time.Minute)
+		c.equal("runs with no archive", len(c.runs(jobs.Rollup)), 0)
+		unvouched.stop()
+		c.elect()
+		c.until("the rollup", 5*time.Second, func() bool { return aRollup.done(c) })
+	})
+}
+
 func TestALostHeadIsReplacedWhileTheArchiveWaitsForACheckpoint(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		waiting := func(n *node) { n.archiveWaits = true }

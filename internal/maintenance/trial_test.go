@@ -255,12 +255,12 @@ func TestAChanceFaultOfAllWritersMovesNothingForALargeJob(t *testing.T) {
 
 func TestAFaultOfAllWritersMovesNothing(t *testing.T) {
 	need.Long(t)
-	damaged := work{func(c *cluster) {
+	unreadable := work{func(c *cluster) {
 		old := c.elect()
 		time.Sleep(time.Second)
 		old.stop()
 		c.check(c.store.Delete(c.ctx, []string{layout.HeadKey}))
-		c.put(layout.HeadKey, "{")
+		c.put(layout.HeadKey, headOfALaterFormat)
 		c.dueWindow()
 	}, aRollup.done}
 	misplaced := func(*cluster) option { return using(misplacing{}) }
@@ -268,7 +268,7 @@ func TestAFaultOfAllWritersMovesNothing(t *testing.T) {
 		return func(n *node) { n.locked = slices.Collect(c.view().Jobs().Tombstones())[0].Key }
 	}
 	for _, f := range append([]fault{
-		{"head damaged", "", damaged, always()}, {"result refused", "", aRollup, misplaced}, {"object locked", "", aCollection, locked},
+		{"head unreadable", "", unreadable, always()}, {"result refused", "", aRollup, misplaced}, {"object locked", "", aCollection, locked},
 		{"deletes throttled", "", aCollection, always(on("delete", failWith(bucket.ErrThrottled)))},
 	}, faults...) {
 		t.Run(f.name, func(t *testing.T) {

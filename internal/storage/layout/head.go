@@ -26,7 +26,7 @@ type Head struct {
 	Node    string `json:"node"`
 }
 
-// ErrHeadDamaged says that the object at HeadKey is no head. Only a restore replaces it.
+// ErrHeadDamaged says that the object at HeadKey is no head.
 var ErrHeadDamaged = errors.New(HeadKey + " is damaged")
 
 // ReadHead returns the head and its ETag, or bucket.ErrNotFound. ErrHeadDamaged comes with the ETag too.
