@@ -163,7 +163,7 @@ Seed 882001064 waited 13.9 s where 13 are allowed: a starved leader gave way to 
 
 A fault late in a long job takes five attempts to move the lead: two of the job, a follower's rehearsal, and two of the leader's. That can be longer than P4 allows.
 
-A fault that shows only when an upload to the job's folder is stored moves nothing, as in the last release. To see it, a follower would have to store an object there, which P3's check rightly takes for a write past the fence.
+A fault that shows only when an upload to the job's folder is stored moves nothing, as in the last release. To see it, a follower would have to store an object there, which P3's check rightly takes for a write past the fence. [A seal has since been found to do](bugs/leader-that-cannot-store-leads-for-ever.md).
 
 A shared fault that begins between a follower's pass and the leader's match costs a term, if the leader was already behind. With the ailing machine changing every 20 s, that happened in one run of six.
 Six of 30 later runs did so too. In each the machine changed after the follower's check began and before the leader's, and seconds lay between, since requests timed out and passes queued for their match.

@@ -14,12 +14,15 @@ import (
 // its age. A write that is stored later still makes an orphan, since its job is closed and its id is spent.
 const SealLife = 30 * 24 * time.Hour
 
+// SealFailure begins the text of each error of Seal. Followers know it by that, in a setback.
+const SealFailure = "seal "
+
 // Seal makes the bucket refuse every later write of a key. An object that is already there does
 // that just as well, and must be left alone: its job may have landed after all.
 func Seal(ctx context.Context, store bucket.Store, key string) (taken bool, err error) {
 	_, err = store.Create(ctx, key, nil)
 	if taken = errors.Is(err, bucket.ErrPrecondition); err != nil && !taken {
-		return false, fmt.Errorf("seal %s: %w", key, err)
+		return false, fmt.Errorf("%s%s: %w", SealFailure, key, err)
 	}
 	return taken, nil
 }

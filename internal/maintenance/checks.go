@@ -67,6 +67,9 @@ func (c *checker) passing(n needs, wanted int, went func(tally)) (checks []task)
 	for _, t := range slices.Concat(n.tasks, n.samples, n.rehearsals, n.hanging) {
 		checks = append(checks, func(ctx context.Context) error { return c.unlessStalled(ctx, t) })
 	}
+	if len(n.unsealed) > 0 {
+		checks = append(checks, func(ctx context.Context) error { return c.sealFirstFree(ctx, n.unsealed) })
+	}
 	return checks
 }
 
@@ -80,6 +83,9 @@ func (c *checker) matching(n needs, pass lead.Pass) (checks []task) {
 	}
 	for _, t := range n.samples {
 		checks = append(checks, func(ctx context.Context) error { return c.match(ctx, t, sideBySide) })
+	}
+	if len(n.unsealed) > 0 {
+		checks = append(checks, func(ctx context.Context) error { return c.match(ctx, c.sealLast(n.unsealed), sideBySide) })
 	}
 	for _, t := range n.rehearsals {
 		checks = append(checks, func(ctx context.Context) error { return c.match(ctx, t, briefly) })

@@ -41,6 +41,8 @@ type needs struct {
 	samples, rehearsals []task
 	// hanging are tasks that fail by a long silence, so the leader's runs of them overlap.
 	hanging []task
+	// unsealed are the keys of a job that has failed. Their check alone stores something.
+	unsealed []string
 }
 
 // gateNeeds is what a takeover takes: the probe, the head, and the seals that the leader has not made.
@@ -67,6 +69,9 @@ func (c *checker) needsOf(view *state.View, u undone) (n needs, _ error) {
 		return needs{hanging: []task{c.uploadLong}}, nil
 	}
 	job := u.job
+	if u.seals {
+		return needs{unsealed: view.Jobs().Job(job.Id).GetOutputs()}, nil
+	}
 	if u.rehearsed {
 		return needs{rehearsals: []task{func(ctx context.Context) error { return c.rehearse(ctx, view, job) }}}, nil
 	}

@@ -138,17 +138,28 @@ func TestAnUploadThatWasLostAndThenDeniedIsStillSealed(t *testing.T) {
 // A fault that comes after a write's condition spares every write that cannot land.
 var faultsOfStoring = map[string]option{"fail": on("create data", failWith(errLost)), "hang": on("create data", hang)}
 
-// The leader can store anything but the job's own keys, which no follower may write.
+// handoverFromUnstored returns how long a rollup takes whose leader can store anything but the job's own keys, where a follower
+// may store only a seal.
+func (c *cluster) handoverFromUnstored(fault option) time.Duration {
+	c.dueWindow()
+	w, _ := c.newWriters(fault, fault, spared)
+	took := c.until("the rollup", 5*time.Minute, func() bool { return aRollup.done(c) })
+	time.Sleep(time.Minute)
+	c.equal("moves", w.moved(), 1)
+	return took
+}
+
 func TestALeaderWhoseUploadsAloneAreNotStoredGivesWay(t *testing.T) {
 	scenario(t, func(c *cluster) {
-		c.dueWindow()
-		_, nodes := c.newWriters(faultsOfStoring["fail"], spared, spared)
-		time.Sleep(time.Minute)
-		known.Bug(c.t, unless(aRollup.done(c), "it leads on, and the window has not landed"), "it leads on")
-		c.equal("the job is named", strings.Contains(nodes[0].whyBehind(), `a rollup of "raw"`), true)
-		nodes[0].stop()
-		nodes[1].lead()
-		c.until("the rollup", time.Second, func() bool { return aRollup.done(c) })
+		c.equal("it landed within 5 s", c.handoverFromUnstored(faultsOfStoring["fail"]) <= 5*time.Second, true)
+	})
+}
+
+// No follower may seal a job that is still running, so this waits for all of its timeouts.
+func TestALeaderWhoseUploadsAloneHangAsTheyAreStoredGivesWayInTime(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		took := c.handoverFromUnstored(faultsOfStoring["hang"])
+		known.Bug(t, unless(took <= 10*time.Second, fmt.Sprint("it took ", took)), "it took")
 	})
 }
 

@@ -53,6 +53,8 @@ type undone struct {
 	// attempt tells apart the failures that each deserve a prompt trial.
 	attempt   string
 	rehearsed bool
+	// seals is set if only the seals of the job are tried.
+	seals bool
 	// canWait is set if it has failed only once, by throttling, and no user waits for it.
 	canWait bool
 }
@@ -88,7 +90,7 @@ func (u undone) exactly() string {
 }
 
 // undoneWork lists the failures, the latest first; then the deletes that wait for files which the leader cannot
-// read; then the rehearsals and the long upload. A silent one comes first, since it has waited already.
+// read; then the rehearsals, the seals and the long upload. A silent one comes first, since it has waited already.
 func undoneWork(view *state.View) (found []undone) {
 	setbacks := slices.SortedStableFunc(failures(view), func(a, b *logpb.Setback) int { return cmp.Compare(b.Job.Index, a.Job.Index) })
 	for _, setback := range setbacks {
@@ -106,6 +108,9 @@ func undoneWork(view *state.View) (found []undone) {
 	for _, setback := range setbacks {
 		if executorKeepsFailing(view, setback) {
 			found = append(found, rehearsalOf(setback))
+		}
+		if cannotBeSealed(view, setback) {
+			found = append(found, sealingOf(setback))
 		}
 	}
 	if slices.ContainsFunc(setbacks, func(s *logpb.Setback) bool { return s.Attempts > 1 && s.Job.Copies > 0 }) {
@@ -147,7 +152,7 @@ type trialRest struct {
 
 // Trial tries one piece of work that this node's leader may be failing at, if any has rested enough,
 // and reports a pass. For a leader that is cut off from the bucket, that includes a gate which it has passed.
-// It changes nothing in the bucket. It must not be called twice at once.
+// It changes nothing in the bucket, but may seal a job that has failed. It must not be called twice at once.
 func (w *Runner) Trial(ctx context.Context, chores lead.Chores) (lead.Pass, error) {
 	runtime, view, t := w.deps.Runtime, w.deps.Replica.View(), &w.trials
 	if view == nil || !view.Started() || view.Jobs().Halt() != "" {
