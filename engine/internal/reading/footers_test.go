@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/internal/budget"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -108,4 +109,31 @@ func TestAQueryOpensFewWideFilesAhead(t *testing.T) {
 			t.Errorf("%d files were read: %v", visited.Load(), err)
 		}
 	})
+}
+
+// The query is a small one, which has little room for reading ahead.
+func TestALongFooterThatFitsTheCacheIsFetchedOnce(t *testing.T) {
+	rows, schema := &points.Vectors{Times: []int64{1}}, parquetfile.NewSchema()
+	for i := range 800 {
+		rows.AddColumn(fmt.Sprint(i, strings.Repeat("f", 1000)), points.Float).Add(0, 0)
+	}
+	schema.Add(rows)
+	output, err := parquetfile.Encode("wind", schema, rows)
+	if err != nil {
+		t.Fatal(err)
+	}
+	resources, objects := budget.New(budget.Config{Role: model.Reader, Heap: 4 << 30}), &meteredObject{oneObject: output.Body}
+	cache := NewCache(objects, resources)
+	request := Request{Selection: Selection{Span: model.AllTime()}, Files: []*model.File{new(output.File(model.NewID(), "key", "wind"))}}
+	for range 3 {
+		objects.long.Store(0)
+		if err := NewReader(resources, model.QueryWork, cache.Access(), 512<<10).Each(t.Context(), request, func(*Group) error { return nil }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var wrong error
+	if again := objects.long.Load(); again > 0 {
+		wrong = fmt.Errorf("the third query fetched %d bytes of footer again", again)
+	}
+	known.Bug(t, wrong, "of footer again")
 }

@@ -1,10 +1,12 @@
 package lead
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/timers"
 )
 
@@ -91,4 +93,21 @@ func TestARestartedWriterIsAnHeirBeforeItRanksFirstAgain(t *testing.T) {
 	if got, want := s.heirsAfter(2*heirAfter), []uint64{2, 3, 4}; !slices.Equal(got, want) {
 		t.Errorf("the heirs are %v, and not %v", got, want)
 	}
+}
+
+// Writers that share their cores are strained in turn.
+func TestAPassingSlowdownLeavesNoMoreHeirs(t *testing.T) {
+	s := newSuccession(5)
+	before := s.heirsAfter(time.Minute)
+	for i, self := range s.followers {
+		s.followers[i] = follower(self.ID, health{CPU: 2})
+		s.followers[(i+1)%len(s.followers)].Health.Cpu = 1
+		s.heirsAfter(5 * time.Second)
+		s.followers = newSuccession(5).followers
+	}
+	var wrong error
+	if after := s.heirsAfter(20 * time.Second); len(after) > len(before) {
+		wrong = fmt.Errorf("the heirs were %v, and have grown to %v", before, after)
+	}
+	known.Bug(t, wrong, "have grown")
 }
