@@ -263,7 +263,7 @@ func TestAMissingOrUnknownHeadStopsMaintenanceAloud(t *testing.T) {
 					c.check(err)
 				}
 				c.dueWindow()
-				next := c.elect(func(n *node) { n.unarchived = body == "" }) // Otherwise it would replace a deleted one.
+				next := c.elect(func(n *node) { n.unarchived = name != "format 2" }) // Otherwise it would replace it.
 				time.Sleep(time.Minute)
 				c.equal("runs", len(c.runs(jobs.Rollup)), 0)
 				if !strings.Contains(next.whyBehind(), name) {

@@ -41,7 +41,8 @@ func (n *Node) awaitDispensable(ctx context.Context, damage error) error {
 	n.cfg.Logger.Error("the data directory is damaged", "dir", n.dir.path, "error", damage)
 	n.announce(waiting)
 	id, _ := n.dir.readIdentity(n.cfg.Name, n.cfg.Role) // If that is what is damaged, it names no cluster.
-	stirrer := n.newStirrer(doubtPatience) // Writers that are awake show themselves sooner.
+	// Writers that are awake show themselves sooner.
+	stirrer := n.newStirrer(doubtPatience)
 	defer stirrer.calls.Wait()
 	for pace, looks := new(discovery.Pace), 1; ; looks++ {
 		if dispensable, err := n.dispensable(ctx, id, pace, stirrer); dispensable || err != nil {
