@@ -29,8 +29,8 @@ func (p *planner) dropOf(table string) *logpb.Order {
 	return &logpb.Order{Table: table, Action: &logpb.Order_Drop{Drop: p.ID().Bytes()}}
 }
 
-func (p *planner) deleteOf(table string, span model.Span) *logpb.Order {
-	return &logpb.Order{Table: table, Action: &logpb.Order_Delete{Delete: &logpb.RowDelete{
+func (p *planner) deleteOf(span model.Span) *logpb.Order {
+	return &logpb.Order{Table: "raw", Action: &logpb.Order_Delete{Delete: &logpb.RowDelete{
 		Id: p.ID().Bytes(), MinTime: span.Min, MaxTime: span.Max, Tags: []*logpb.RowDelete_Tag{{Name: "turbine", Value: "t7"}},
 	}}}
 }
@@ -131,7 +131,7 @@ func TestRetentionKeepsThePointsThatTheUndoOfAForgottenDetailNeeds(t *testing.T)
 		window := p.minuteAgo(3 * day)
 		p.add("raw", window)
 		p.land("minutes")
-		p.finalize(p.mistake(p.deleteOf("raw", p.minuteAgo(0)))) // The end of another order releases nothing.
+		p.finalize(p.mistake(p.deleteOf(p.minuteAgo(0)))) // The end of another order releases nothing.
 		p.equal("the files that expire meanwhile", p.expire("raw", day), 0)
 		if undone {
 			p.must(p.undo(forget))
@@ -162,7 +162,7 @@ func TestRetentionKeepsAllOfAWindowThatAClearedRollupMayMakeAgain(t *testing.T) 
 
 func TestTheUndoOfADropRemakesTheWindowsOfADeleteThatWasUndoneMeanwhile(t *testing.T) {
 	p, window := rolledUp(t)
-	cut := p.mistake(p.deleteOf("raw", firstHalf(window)))
+	cut := p.mistake(p.deleteOf(firstHalf(window)))
 	p.land("minutes")
 	cleared, drop := p.mistake(clearing("raw", "minutes")), p.mistake(p.dropOf("raw"))
 	again := p.mistake(setting("raw", rollingInto("minutes", time.Minute)))
@@ -183,7 +183,7 @@ func TestNoUndoLeavesADeleteWaitingForAClearedRollup(t *testing.T) {
 	p, window := rolledUp(t)
 	p.must(p.order(clearing("raw", "minutes")))
 	again, drop := p.mistake(setting("raw", rollingInto("minutes", time.Minute))), p.mistake(p.dropOf("minutes"))
-	p.must(p.order(p.deleteOf("raw", firstHalf(window))))
+	p.must(p.order(p.deleteOf(firstHalf(window))))
 	p.refused(p.undo(again, drop), model.Precondition, fmt.Sprintf("undo its drop at index %d by itself", drop))
 	p.must(p.undo(drop))
 	p.land("minutes")
@@ -219,7 +219,7 @@ func TestAnErasureLeavesTheDropOfARollupUndoable(t *testing.T) {
 			p, window := rolledUp(t)
 			p.expire("raw", day)
 			drop, later := p.mistake(p.dropOf("minutes")), p.mistake(meanwhile)
-			p.must(p.order(p.deleteOf("raw", window)))
+			p.must(p.order(p.deleteOf(window)))
 			erasure := p.index()
 			p.equal("what blocks the drop", p.blocker(drop), "")
 			p.must(p.undo(drop, later))
@@ -235,7 +235,7 @@ func TestADeleteSparesTheRowsOfAnotherFamilyUnderADroppedName(t *testing.T) {
 	p.add("other", window)
 	p.mistake(setting("other", rollingInto("minutes", time.Minute)))
 	p.land("minutes")
-	p.must(p.order(p.deleteOf("raw", window)))
+	p.must(p.order(p.deleteOf(window)))
 	p.equal("the deletes in that table", len(p.jobs().Table("minutes").Deletes), 1)
 }
 
@@ -297,11 +297,11 @@ func TestARollupAndTheRetentionThatHidesItsPointsAreUndoneTogether(t *testing.T)
 
 func TestAnUndoneDeleteForgetsANameThatHasBeenErased(t *testing.T) {
 	p := withUndoWindow(t)
-	other := p.deleteOf("raw", model.AllTime())
+	other := p.deleteOf(model.AllTime())
 	other.GetDelete().Tags[0].Value = "t8"
-	undone := p.mistake(p.deleteOf("raw", model.AllTime()))
+	undone := p.mistake(p.deleteOf(model.AllTime()))
 	p.must(p.undo(undone, p.mistake(other)))
-	p.must(p.order(p.deleteOf("raw", model.AllTime())))
+	p.must(p.order(p.deleteOf(model.AllTime())))
 	hash := &logpb.JobsCommand_HashTags{Key: "key", Indexes: []uint64{p.index()}}
 	p.purge("raw")
 	for _, want := range [][]uint64{{undone}, nil} {
