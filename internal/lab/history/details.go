@@ -43,6 +43,8 @@ type detailing struct {
 	option string
 	// asked is set once an order has asked for them, and lapsed once one that was accepted has not.
 	asked, lapsed bool
+	// retracted is set once they have been forgotten by mistake.
+	retracted bool
 }
 
 func (p *player) setDetailing(w words) error {

@@ -46,6 +46,10 @@ func (p *player) checkEnds(table string, sight meaning.Sight) error {
 	if err := p.checkDeviations(table, within, window); err != nil {
 		return err
 	}
+	isWhole := func(span meaning.Span) bool { return span.From <= from && to <= span.To }
+	if p.detailing.retracted && !slices.ContainsFunc(sight.Whole, isWhole) { // The undo has yet to make some windows again.
+		return nil
+	}
 	return p.checkDetails(table, within, window, sight.Points)
 }
 

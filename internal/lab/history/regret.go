@@ -77,8 +77,10 @@ type regrets struct {
 	// made holds the time of each, and superseded is set once a retention has been changed by an order that was final.
 	made       map[uint64]meaning.Time
 	superseded bool
-	links      [][2]string
-	reached    map[string]bool
+	// cut is set once an erasure has cut a window, or has named a rollup.
+	cut     bool
+	links   [][2]string
+	reached map[string]bool
 	// retained holds the tables whose retention has been changed since the first of them, by mistake or not.
 	retained map[string]bool
 	// objection is the model's to a step that the cluster has taken since. An undo must then be refused.
@@ -91,9 +93,10 @@ func (p *player) makeMistake(w words) error {
 	if p.regrets == nil {
 		p.regrets = &regrets{made: map[uint64]meaning.Time{}, links: p.rollupLinks(), reached: map[string]bool{}, retained: map[string]bool{}}
 	}
-	objection := p.regrets.objection
+	objection, detailing := p.regrets.objection, p.detailing
 	p.playUnseen(strings.Join(w, " "))
-	p.model, p.regrets.objection = innocent, objection
+	detailing.retracted = detailing.retracted || w[0] == "forget"
+	p.model, p.regrets.objection, p.detailing = innocent, objection, detailing
 	for order := range p.cluster.replica.View().Jobs().Orders() {
 		if order.Index > before {
 			p.regrets.indexes, p.regrets.reached[order.Table] = append(p.regrets.indexes, order.Index), true
@@ -169,6 +172,7 @@ func (p *player) observeBeyond(reached map[string]bool, links [][2]string) error
 func (p *player) playUnseen(step string) {
 	w := words(strings.Fields(step))
 	p.regrets.superseded = p.regrets.superseded || w[0] == "erase" && (w[1] == "retain" || len(w) == 3 && w[1] != "drop")
+	p.regrets.cut = p.regrets.cut || w[0] == "erase" && w[1] == "delete" && (w[2] != raw || w[3] != "-1h")
 	p.skew = time.Nanosecond // With any skew the model does not say what the cluster must accept, which the mistake may change.
 	if err := p.verbs()[w[0]](w[1:]); !errors.As(err, new(refusal)) {
 		p.regrets.objection = errors.Join(p.regrets.objection, err)

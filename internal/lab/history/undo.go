@@ -172,8 +172,11 @@ func (p *player) undo(w words) error {
 		return refusal("there is no mistake")
 	}
 	all := p.regrets.indexes
-	indexes := map[string][]uint64{"first": all[:1], "last": all[len(all)-1:], "all": all}[w[0]]
-	before := p.cluster.replica.View()
+	return p.undoAt(map[string][]uint64{"first": all[:1], "last": all[len(all)-1:], "all": all}[w[0]])
+}
+
+func (p *player) undoAt(indexes []uint64) error {
+	all, before := p.regrets.indexes, p.cluster.replica.View()
 	sole, err := p.soleRecords(indexes)
 	if err != nil {
 		return err

@@ -11,6 +11,8 @@ import (
 
 var (
 	byTheModel     = []string{"-run", "^TestALiveUndoGivesTheHistoryWithoutTheMistake$", ".", "-seeds", "2000", "-failures", "1", "-shrink=false"}
+	byMeetings     = []string{"-run", "^TestMistakesThatMeetAreUndone$", ".", "-seeds", "4096", "-failures", "1", "-shrink=false"}
+	byHeirs        = []string{"-run", "^TestNoPatternDestroysAPointAtOnce$", ".", "-failures", "1", "-shrink=false"}
 	byTheSimulator = []string{"-run", "Undo", "../sim"}
 )
 
@@ -42,6 +44,26 @@ var undoPlants = []struct {
 		edit{"state/tables/revoke.go", "\ts.uncover(names, env)\n", "for _, name := range names { s.edit(name).veiled.Cut(model.AllTime()) }\ns.uncover(names, env)\n"}},
 	{"an undo leaves out the rollups above a cleared one", `again after an undo`, []string{"-run", "^TestUndosThatMustBeDone$", "."},
 		edit{"state/tables/revert.go", "s.markThinnedBy(r, &hidden[i], env)", "if below := s.Table(r.Source).Rollup; below == nil || !below.Cleared { s.markThinnedBy(r, &hidden[i], env) }"}},
+	{"the undo of a drop destroys what has aged", `seed \d+: `, byMeetings,
+		edit{"state/tables/revoke.go", "record.Kind == kindDrop && !s.asReleased()", "false"}},
+	{"a delete from a rollup takes the rows of a drop", `seed \d+: `, byMeetings,
+		edit{"state/tables/delete.go", "found && !p.asReleased() && !p.restoring", "found && false"}},
+	{"retention keeps nothing for a forgotten detail", `seed \d+: `, byMeetings,
+		edit{"state/tables/shields.go", "r.Details) && !v.asReleased()", "r.Details) && false"}},
+	{"retention takes a part of a cleared rollup's window", `seed \d+: `, byMeetings,
+		edit{"state/tables/veil.go", "v.clearingOf(r) != nil && !v.asReleased()", "false"}},
+	{"the undo of a drop forgets an undone delete", `seed \d+: `, byMeetings,
+		edit{"state/tables/revert.go", "Switched > record.Index && !s.asReleased()", "Switched > record.Index && false"}},
+	{"an undo is judged without the rollup that it brings back", `seed \d+: `, byMeetings,
+		edit{"state/tables/revoke_check.go", "slices.Contains(undone, drop.Index) && !v.asReleased()", "false"}},
+	{"an erasure makes the drop of a rollup final", `seed \d+: `, byMeetings,
+		edit{"state/tables/dropped.go", "case v.asReleased():", "case true:"}},
+	{"a sender makes a drop final", `seed \d+: `, byMeetings,
+		edit{"state/tables/dropped_door.go", "now); reason != \"\" {", "now); false {"}},
+	{"a pattern takes a table that has been emptied", `seed \d+: `, byHeirs,
+		edit{"state/tables/patterns.go", "!s.asReleased() && !t.hadRows", "false && !t.hadRows"}},
+	{"an inherited retention destroys rows at once", `seed \d+: `, byHeirs,
+		edit{"state/tables/patterns.go", "!s.asReleased() && env.UndoWindow > 0", "false"}},
 	{"fast clocks shorten the window", `it was final after`, byTheSimulator,
 		edit{"state/tables/revocable.go", "record.Due <= int64(age) &&", "record.At+record.Window <= env.Clock.Wall &&"}},
 }

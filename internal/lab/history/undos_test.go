@@ -111,3 +111,17 @@ func TestHistoriesThatLoseEveryDisk(t *testing.T) {
 		t.Error("no seed lost its disks")
 	}
 }
+
+// Each pair of kinds of mistake comes once in every 256 seeds.
+func TestMistakesThatMeetAreUndone(t *testing.T) {
+	need.Long(t)
+	reached := search(t, DrawMeetings, *first, *seeds)
+	if done := reached[undoIsDone]; 4*done < 3*reached["the end"] && *seeds >= longSeeds && !t.Failed() {
+		t.Errorf("only %d of %d histories had their mistakes undone", done, reached["the end"])
+	}
+}
+
+func TestNoPatternDestroysAPointAtOnce(t *testing.T) {
+	need.Long(t)
+	search(t, DrawHeirs, *first, *seeds/10)
+}

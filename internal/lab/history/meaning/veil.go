@@ -96,3 +96,9 @@ func (m *Model) isReprieved(t *table, p Point) bool {
 	}
 	return false
 }
+
+// WasTaken reports whether a point has been deleted from a table, or overwritten.
+func (m *Model) WasTaken(name string, p Point) bool {
+	cause := m.table(name).points[p].cause
+	return cause == deleted || cause == overwritten
+}
