@@ -170,13 +170,29 @@ func (c *compactor) startMerge(ctx context.Context, p period, w *watch) (files i
 		if len(merge.Inputs) == 0 {
 			continue
 		}
-		w.from = o.from
+		w.from, merge.Inputs = o.from, withinListed(view, merge.Inputs)
 		if !c.claim(ctx, merge, o.stripeTag) {
 			return 0
 		}
 		return len(merge.Inputs)
 	}
 	return 0
+}
+
+// mostListed bounds the pending deletes in the lists of one merge's inputs, which no budget is charged for. That is about 5 MB.
+const mostListed = 1 << 16
+
+// withinListed returns the first inputs whose lists fit, and two at least.
+func withinListed(view *state.View, inputs []model.File) []model.File {
+	var lists model.DeleteLists
+	listed := 0
+	for i, file := range inputs {
+		view.Jobs().Table(file.Table).AnnotateFinal(&file)
+		if listed += lists.Share(&file); i >= 2 && listed > mostListed {
+			return inputs[:i]
+		}
+	}
+	return inputs
 }
 
 // ready counts the files that the executor would merge, as far as a merge for each stripe goes.

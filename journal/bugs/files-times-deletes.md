@@ -18,7 +18,7 @@ That covers deletes of series, of all that is older than some time, and of a ran
 **A merge's inputs.** A second fixer (a model) found by reading that a merge, and a writer's check of it, looked their inputs up one by one, past that sharing. Each input had a list of its own even under deletes of one shape, which for 4,096 inputs under 1,024 deletes comes to 320 MiB.
 They now share as a listing does (`TestTheInputsOfAMergeAndOfItsCheckShareTheirPendingDeletes`).
 
-**Left.** Deletes of scattered ranges give each file another subset, which no run holds, and a job is not charged for those. Only an administrator can order them. `TestFilesBetweenDeletesOfScatteredRangesHoldEachOnlyAFewTimes` is expected to fail.
+**Left.** Deletes of scattered ranges give each file another subset, which no run holds, and a job is not charged for those. A merge now takes only as many inputs as list 65,536 deletes between them (`TestAMergeUnderScatteredDeletesTakesOnlyTheInputsWhoseListsFit`), so it may need more rounds. A rollup cannot leave inputs out. Only an administrator can order them. `TestFilesBetweenDeletesOfScatteredRangesHoldEachOnlyAFewTimes` is expected to fail.
 Lists of pointers would take a twelfth as much, but `File.PendingDeletes` is public.
 Two other ways were read through, and not built. To give each file the deletes that miss it too would make the lists pieces of one run, but a fold takes a delete that has left a file's list for rows that are back, and would recount.
 To reserve for the lists would have a job hold memory while it waits for the executor's, which the budget forbids since it can deadlock.
