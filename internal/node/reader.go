@@ -117,7 +117,7 @@ func (r *reader) tickAll(ctx context.Context) (err error) {
 		now := r.cfg.Runtime.Now()
 		r.with(func(c *learner.Core) {
 			c.NoteBacklog(int(r.node.backlog.Load()))
-			c.Refusal, c.Expiry = r.cfg.Intake(now).Refusal, r.cfg.Expiry(now)
+			c.Refusal, c.Expiry, c.Full = r.cfg.Intake(now).Refusal, r.cfg.Expiry(now), r.cfg.Budget.Full()
 			err = c.Tick(r.cfg.Runtime.Now())
 			r.node.status.Store(new(c.Status()))
 			r.cfg.Observer.Ticked(c)

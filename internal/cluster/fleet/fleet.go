@@ -240,3 +240,19 @@ func (f *Fleet) Lacks(index uint64) bool {
 	}
 	return false
 }
+
+// fewHidden is a count of hidden deletes that the least node has room for. Each takes about 2 KB, and no node can page those out.
+const fewHidden = 8192
+
+// CheckRoomToHide takes the count of deletes that can be undone. It refuses another if they may be what fills a learner's memory.
+func (f *Fleet) CheckRoomToHide(members roster.Roster, hidden int) error {
+	if hidden < fewHidden {
+		return nil
+	}
+	for _, id := range slices.Sorted(maps.Keys(f.reports)) {
+		if m, member := members.Member(id); member && f.reports[id].Live && f.reports[id].Condition.Full {
+			return model.Refuse(model.Overloaded, "the memory of %s is full, and every node remembers %d deletes for an undo: give it more, or make this one final with --erase", m.Name, hidden)
+		}
+	}
+	return nil
+}

@@ -59,3 +59,28 @@ func TestMadeUpReadersKeepNobodyOutOfTheRoster(t *testing.T) {
 		}
 	}
 }
+
+func TestAFullReaderStopsHiddenDeletesOnceTheyAreMany(t *testing.T) {
+	now, members := time.Hour, roster.Found("test", 1, roster.Member{ID: 1, Name: "writer", Role: model.Writer, Address: "writer:7401"}, 1)
+	follower, leader, reader := New(&now), New(&now), roster.Member{ID: 101, Name: "small", Role: model.Reader, Address: "node:7401"}
+	report := func(full bool) {
+		for range 3 {
+			now += attendanceInterval
+			follower.Attend(members, reader, "10.0.0.1", &peerpb.Ask{Condition: peerpb.NewCondition(roster.Condition{Full: full})})
+			leader.Receive(members, follower.Attendance(members))
+			leader.Attendance(members)
+			if enrol := leader.Enrolment(members, now); enrol != nil {
+				members, _ = members.Apply(&logpb.RosterCommand{Change: &logpb.RosterCommand_Enrol{Enrol: enrol}}, model.Position{}, false)
+			}
+		}
+	}
+	for _, c := range []struct {
+		full, refused bool
+		hidden        int
+	}{{false, false, 100_000}, {true, false, 100}, {true, true, 100_000}, {false, false, 100_000}} {
+		report(c.full)
+		if err := leader.CheckRoomToHide(members, c.hidden); (err != nil) != c.refused {
+			t.Errorf("%+v: got %v", c, err)
+		}
+	}
+}

@@ -64,8 +64,9 @@ type Config struct {
 // Core is a learner. It has one user at a time.
 type Core struct {
 	Config
-	// Refusal and Expiry are set directly, and only passed on. They are as in roster.Condition.
+	// Refusal, Expiry and Full are set directly, and only passed on. They are as in roster.Condition.
 	Refusal, Expiry string
+	Full            bool
 
 	now   time.Time
 	awake time.Duration

@@ -107,7 +107,7 @@ func (c *Core) Status() roster.Status {
 func (c *Core) hasNews() bool { return c.news != nil && c.awake-c.newsAt < timers.News }
 
 func (c *Core) condition() roster.Condition {
-	return roster.Condition{Bucket: c.reach.verdict(c.awake), Backlog: c.backlog.files, BacklogGrows: c.backlog.grows(), Refusal: c.Refusal, Expiry: c.Expiry}
+	return roster.Condition{Bucket: c.reach.verdict(c.awake), Backlog: c.backlog.files, BacklogGrows: c.backlog.grows(), Refusal: c.Refusal, Expiry: c.Expiry, Full: c.Full}
 }
 
 // waiting turns a ready learner unready only for a fault that a peer does not share. Staleness is none: it is labeled.

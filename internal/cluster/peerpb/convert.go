@@ -91,7 +91,7 @@ func NewCondition(c roster.Condition) *Condition {
 		return nil
 	}
 	return &Condition{
-		Bucket: uint32(c.Bucket), Backlog: c.Backlog, BacklogGrows: c.BacklogGrows,
+		Bucket: uint32(c.Bucket), Backlog: c.Backlog, BacklogGrows: c.BacklogGrows, Full: c.Full,
 		Refusal: clip(c.Refusal, maxRefusalBytes), Expiry: clip(c.Expiry, maxExpiryBytes),
 	}
 }
@@ -99,7 +99,7 @@ func NewCondition(c roster.Condition) *Condition {
 // Model is the inverse of NewCondition.
 func (c *Condition) Model() roster.Condition {
 	return roster.Condition{
-		Bucket: roster.Reach(c.GetBucket()), Backlog: c.GetBacklog(), BacklogGrows: c.GetBacklogGrows(),
+		Bucket: roster.Reach(c.GetBucket()), Backlog: c.GetBacklog(), BacklogGrows: c.GetBacklogGrows(), Full: c.GetFull(),
 		Refusal: clip(c.GetRefusal(), maxRefusalBytes), Expiry: clip(c.GetExpiry(), maxExpiryBytes),
 	}
 }

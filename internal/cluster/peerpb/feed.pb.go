@@ -470,6 +470,7 @@ type Condition struct {
 	BacklogGrows  bool                   `protobuf:"varint,3,opt,name=backlog_grows,json=backlogGrows,proto3" json:"backlog_grows,omitempty"`
 	Refusal       string                 `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	Expiry        string                 `protobuf:"bytes,80,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Full          bool                   `protobuf:"varint,820,opt,name=full,proto3" json:"full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -537,6 +538,13 @@ func (x *Condition) GetExpiry() string {
 		return x.Expiry
 	}
 	return ""
+}
+
+func (x *Condition) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
 }
 
 // News answers an Ask, and was read after it arrived.
@@ -889,13 +897,14 @@ const file_keelson_peer_v1_feed_proto_rawDesc = "" +
 	"\aleaving\x18\x04 \x01(\bR\aleaving\x12,\n" +
 	"\x05build\x18\x05 \x01(\v2\x16.keelson.peer.v1.BuildR\x05build\x128\n" +
 	"\tcondition\x18\x06 \x01(\v2\x1a.keelson.peer.v1.ConditionR\tcondition\x12\x12\n" +
-	"\x04zone\x18\x14 \x01(\tR\x04zone\"\x94\x01\n" +
+	"\x04zone\x18\x14 \x01(\tR\x04zone\"\xa9\x01\n" +
 	"\tCondition\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\rR\x06bucket\x12\x18\n" +
 	"\abacklog\x18\x02 \x01(\x04R\abacklog\x12#\n" +
 	"\rbacklog_grows\x18\x03 \x01(\bR\fbacklogGrows\x12\x18\n" +
 	"\arefusal\x18\x04 \x01(\tR\arefusal\x12\x16\n" +
-	"\x06expiry\x18P \x01(\tR\x06expiry\"\xb6\x02\n" +
+	"\x06expiry\x18P \x01(\tR\x06expiry\x12\x13\n" +
+	"\x04full\x18\xb4\x06 \x01(\bR\x04full\"\xb6\x02\n" +
 	"\x04News\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1d\n" +

@@ -10,6 +10,8 @@ type Condition struct {
 	Refusal string
 	// Expiry warns of a credential that clients show to it, or is empty.
 	Expiry string
+	// Full is set while the state leaves it too little memory for its work.
+	Full bool
 }
 
 // Reach says whether a learner can read the bucket. A learner tests that only when there is cause, so it is mostly Untested.

@@ -58,6 +58,9 @@ func (v *View) OpenErasures() []*logpb.Erasure {
 // FinalErasures is OpenErasures without those that can be undone, of which there may be a great many.
 func (v *View) FinalErasures() []*logpb.Erasure { return v.erasures }
 
+// HiddenDeletes counts the deletes and drops that can be undone.
+func (v *View) HiddenDeletes() int { return len(v.hiddenErasures) }
+
 // openErasure returns nil unless the delete at an index is one.
 func (v *View) openErasure(index uint64) *logpb.Erasure {
 	for _, list := range [][]*logpb.Erasure{v.erasures, v.hiddenErasures} {
