@@ -362,3 +362,13 @@ func TestAWatchIsToldOfTheVeilOverANewFile(t *testing.T) {
 		t.Errorf("the entry is said to hide %v", hidden)
 	}
 }
+
+func TestAWidenedWindowThatRetentionHidesIsNotCalledAllButWhole(t *testing.T) {
+	p, window := rolledUp(t)
+	p.expire("raw", day)
+	p.must(p.erase("raw", firstHalf(window), logpb.RowDelete_CUT_WIDEN))
+	p.equal("the widened windows", p.coverage("minutes").Widened, []model.Span{window})
+	p.mistake(setting("minutes", keeping(day)))
+	p.veil("minutes", window)
+	p.equal("those that are left under the veil", p.coverage("minutes").Widened, []model.Span(nil))
+}

@@ -174,11 +174,14 @@ func (t *Table) Veil(f *model.File) {
 // veilCoverage tells of veiled rows as of expired ones.
 func (v *View) veilCoverage(t *Table, span model.Span, coverage model.Coverage) model.Coverage {
 	if t.Veils(span) {
-		whole := coverage.Whole
-		coverage.Whole, coverage.Expired = nil, joined(coverage.Expired, t.veiled.Spans(span))
-		for _, part := range whole {
-			coverage.Whole = slices.AppendSeq(coverage.Whole, t.veiled.Gaps(part, max(1, t.Rollup.window())))
+		unveiled := func(parts []model.Span) (shown []model.Span) {
+			for _, part := range parts {
+				shown = slices.AppendSeq(shown, t.veiled.Gaps(part, max(1, t.Rollup.window())))
+			}
+			return shown
 		}
+		coverage.Whole, coverage.Widened = unveiled(coverage.Whole), unveiled(coverage.Widened)
+		coverage.Expired = joined(coverage.Expired, t.veiled.Spans(span))
 	}
 	if r := t.Rollup; r != nil {
 		for veiled := range v.Table(r.Source).veiled.Spans(r.align(span)) {
