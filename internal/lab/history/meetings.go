@@ -18,6 +18,8 @@ var slips = [][]string{
 	{"drop t2"},
 	{"drop beside"},
 	{"clear raw t1", "clear raw beside", "drop raw"},
+	{"clear raw t1", "clear raw beside", "drop raw", "rollup raw t1 2s 0s", "rollup raw beside 4s 0s"},
+	{"rollup raw beside 4s 0s", "drop beside"},
 	{"clear raw t1"},
 	{"clear t1 t2"},
 	{"pause raw t1"},
@@ -44,7 +46,7 @@ func DrawMeetings(seed uint64) History {
 		sleep 26s
 		write raw a@1s a@3s b@3s c@5s a@7s b@9s c@15s
 		settle`)
-	if d.chance(4) {
+	if d.chance(3) {
 		d.say("erase clear raw beside")
 	}
 	made := [][]string{slips[seed%kinds], slips[seed/kinds%kinds]}
@@ -61,7 +63,7 @@ func DrawMeetings(seed uint64) History {
 		d.meanwhile()
 	}
 	for range d.IntN(3) {
-		d.say("retract %d %d", d.IntN(6), d.IntN(6))
+		d.say("retract %s", pick(d, "0", "0", fmt.Sprint(d.IntN(6)), fmt.Sprint(d.IntN(6), d.IntN(6))))
 		d.meanwhile()
 	}
 	all := strings.Join(slices.Concat(made...), "\n")

@@ -112,7 +112,7 @@ func TestHistoriesThatLoseEveryDisk(t *testing.T) {
 	}
 }
 
-// Each pair of kinds of mistake comes once in every 256 seeds.
+// Each pair of kinds of mistake comes once in every 324 seeds.
 func TestMistakesThatMeetAreUndone(t *testing.T) {
 	need.Long(t)
 	reached := search(t, DrawMeetings, *first, *seeds)
