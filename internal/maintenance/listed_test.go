@@ -31,8 +31,9 @@ func TestAMergeUnderScatteredDeletesTakesOnlyTheInputsWhoseListsFit(t *testing.T
 	}
 	view, listed := log.State.View(), 0
 	inputs := withinListed(view, slices.Collect(view.Files(model.Selection{Table: "raw", Span: model.AllTime()})))
+	var lists model.DeleteLists
 	for _, file := range inputs {
-		listed += len(file.PendingDeletes)
+		listed += lists.Share(&file)
 	}
 	if listed > mostListed || listed < mostListed/2 {
 		t.Errorf("%d inputs list %d deletes", len(inputs), listed)

@@ -13,7 +13,9 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/server/servertest"
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/state/statetest"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -78,4 +80,20 @@ func TestADeleteOrDropThatIsRetriedAcrossTheFinishGetsItsFirstAnswer(t *testing.
 	if orders, _ := r.solo.Replica.View().Jobs().OrderCount(); int(orders) != len(retries) {
 		t.Errorf("%d orders were given, and %d are saved", len(retries), orders)
 	}
+}
+
+func TestADeleteFromARollupSparesTheRowsOfADropBeforeTheFinishToo(t *testing.T) {
+	r := startAt(t, level.Seven)
+	tick := state.Tick{Wall: time.Now(), Settings: roster.Settings{UndoWindow: time.Hour}}
+	_, err := r.solo.Propose(t.Context(), statetest.EncodeTick(level.Seven, tick))
+	r.check(err)
+	_, err = r.node.Commit(t.Context(), servertest.Adding("t", 3))
+	r.check(err)
+	order := func(method, fields string, status int, phrase string) {
+		r.maintain(method, fmt.Sprintf(`{"id":%q,%s}`, model.NewID(), fields), status, phrase)
+	}
+	order("SetRollup", `"table":"t","into":"hours","window":"3600s"`, http.StatusOK, "index")
+	order("ClearPolicy", `"table":"t","kind":"rollup"`, http.StatusOK, "index")
+	order("DropTable", `"table":"t"`, http.StatusOK, "index")
+	order("Delete", `"table":"hours","erase":true,`+allTime, http.StatusBadRequest, "so that its drop can be undone")
 }

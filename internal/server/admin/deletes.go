@@ -47,6 +47,9 @@ func (s Maintenance) Delete(ctx context.Context, req *connect.Request[api.Delete
 	if err := s.screenSpec(order, req.Msg.Spec); err != nil {
 		return nil, err
 	}
+	if err := s.screenDelete(ctx, order); err != nil {
+		return nil, err
+	}
 	if req.Msg.DryRun {
 		return respond(dryRun(ctx, s, order, s.dryRunDelete))
 	}
@@ -59,6 +62,21 @@ func (s Maintenance) Delete(ctx context.Context, req *connect.Request[api.Delete
 		res.FrozenRollups = health.KeptBy(view.Jobs(), findErasure(view.Jobs(), index).GetParts())
 	}
 	return connect.NewResponse(res), nil
+}
+
+// screenDelete refuses a delete from a rollup that the log would take at level 7, and that would take more than it names.
+func (s Maintenance) screenDelete(ctx context.Context, order *logpb.Order) error {
+	view := s.node.Replica().View()
+	if view == nil || view.Level() != level.Seven || view.Jobs().Table(order.Table).Rollup == nil {
+		return nil
+	}
+	_, err := dryRun(ctx, s, order, func(_ context.Context, view *state.View, order *logpb.Order) ([]tables.Reach, error) {
+		if view.Answered(model.ID(order.GetDelete().Id)) { // The log has the first answer to a retry.
+			return nil, nil
+		}
+		return view.Jobs().Mended().Check(order, view, jobs.Clock(view.Clock()))
+	})
+	return err
 }
 
 // screenSpec refuses the spec of a delete unless every node can know of specs, and this one's executor takes it.

@@ -31,6 +31,12 @@ func (s Maintenance) Undo(ctx context.Context, req *connect.Request[api.UndoRequ
 	if err != nil {
 		return nil, err
 	}
+	if view.Level() == level.Seven && !view.Answered(model.ID(id)) { // There the log takes some undos that are not exact.
+		listed, failure := s.node.Fetching(ctx, view, 1)
+		if refusal := view.Jobs().Mended().CheckUndo(indexes, listed, view.Clock().Now); refusal != nil && failure() == nil {
+			return nil, refusal
+		}
+	}
 	res := &api.UndoResponse{Orders: ordersAt(ctx, view, indexes)}
 	if res.Index = undoneByRestore(view, indexes); res.Index != 0 {
 		return respond(res, nil)

@@ -13,6 +13,13 @@ import (
 // asReleased reports whether entries must have the effects that they had up to level 7, mistakes included.
 func (v *View) asReleased() bool { return v.level < level.Eight }
 
+// Mended returns the view as the mended rules see it. A node asks that below level 8, and so proposes no order which they refuse.
+func (v *View) Mended() *View {
+	mended := *v
+	mended.level = max(v.level, level.Eight)
+	return &mended
+}
+
 // MendOpenOrders follows the raise. It notes what the mended rules would have, of the orders that are still under way.
 func (s *State) MendOpenOrders(env jobs.Env) {
 	dropped := map[string]bool{}
