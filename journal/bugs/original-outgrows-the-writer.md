@@ -19,7 +19,7 @@ For that reason queries keep their parts, for which they are charged. The size o
 
 **The last case** at first stalled its delete, since a job gets its keys by the size of the original, and only a read tells that of the copy. The engine now fails with `model.ErrCopyTooLarge`, and the planner gives the most keys to each file that such a setback names. So any later leader, and a trial, do the same.
 Keys to spare for every original would have cost a seal each at every takeover. More keys after any failure would have answered a throttled bucket with more uploads.
-It costs one failed attempt, and up to 128 small files until they are merged. A copy of which one part in 128 is still too large stalls as before, with the advice to give the node more memory. At 256 MiB that takes a copy of some GB, or 32 MiB of texts in one such part, since the parts have equal numbers of rows (`TestASmallWriterDeletesFromAFileWhoseLongTextsFillOneOfTheMostOutputs`, expected to fail).
+It costs one failed attempt, and up to 128 small files until they are merged. A copy of which one part in 128 is still too large stalls as before, with the advice to give the node more memory. At 256 MiB that takes a copy of some GB, since [a part now ends early](long-texts-in-one-stretch-stalled-a-delete.md) if it is large.
 `TestTheLeastWriterDeletesFromAnOriginalWithALargeDictionary` shows it on a real writer, which peaked at 219 to 240 MiB of its 256 in 64 runs, 24 of them with pauses. That is the runtime's limit of 176 MiB and 62 of code: under 120 MiB are alive. With a quarter of its rows it passed without the fix too. `TestASmallWriterDeletesFromAFileWithALargeDictionary` was an expected failure that allowed one output, which no fix short of a new format could meet. It now makes both attempts.
 
 **Tests.** `TestTheTextsOfADictionaryArePiledInSteps`, `TestTimestampFieldsAreCountedAsTheStringsThatTheyBecome`, `TestPointsAreChargedBeforeAWholeRowGroupIsCopied`, and `TestASmallWriterDeletesFromAVeryLargeRowGroup`, which was an expected failure.

@@ -31,6 +31,9 @@ func deleteFromOriginal[Row any](t *testing.T, rows []Row, perGroup, outputs int
 	if err == nil && len(account.Deleted) == 0 {
 		t.Fatal("no row was deleted")
 	}
+	if len(sink.All()) > outputs {
+		t.Fatalf("it made %d outputs", len(sink.All()))
+	}
 	for _, output := range sink.All() {
 		if storedCopies*len(output.Body) > leastRoom {
 			t.Fatalf("it held an output of %d MiB", len(output.Body)>>20)
@@ -151,7 +154,7 @@ func TestASmallWriterDeletesFromAFileWithALargeDictionary(t *testing.T) {
 	}
 }
 
-// The outputs share the rows out evenly, and all the texts fall to the first of them.
+// If the outputs shared the rows out evenly, all the texts would fall to the first of them.
 func TestASmallWriterDeletesFromAFileWhoseLongTextsFillOneOfTheMostOutputs(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
@@ -169,11 +172,9 @@ func TestASmallWriterDeletesFromAFileWhoseLongTextsFillOneOfTheMostOutputs(t *te
 			rows[row].Config = text.String()
 		}
 	}
-	err := deleteFromOriginal(t, rows, len(rows), outputs)
-	if err != nil && !errors.Is(err, model.ErrCopyTooLarge) {
+	if err := deleteFromOriginal(t, rows, len(rows), outputs); err != nil {
 		t.Fatal(err)
 	}
-	known.Bug(t, err, "far larger than its input")
 }
 
 func TestTheLeastWriterCopiesAnEarlierReleasesGroupOfText(t *testing.T) {

@@ -17,6 +17,7 @@ type output struct {
 	file    *parquetfile.Writer
 	stripes model.Stripes
 	rows    uint64
+	spilled int64
 	turn    *cores.Turn
 	sink    model.Sink
 	begun   model.OutputWriter
@@ -64,7 +65,8 @@ func (o *output) spill() error {
 	if err := o.leaveCore(); err != nil {
 		return err
 	}
-	_, err := o.begun.Write(o.file.Take())
+	written, err := o.begun.Write(o.file.Take())
+	o.spilled += int64(written)
 	return err
 }
 

@@ -14,7 +14,7 @@ type boundedSink struct {
 }
 
 // boundOutputs allows four times what was reserved for, and outputs that take about half of a writer's room in any case.
-func boundOutputs(sink model.Sink, memory model.Memory, reserved uint64) model.Sink {
+func boundOutputs(sink model.Sink, memory model.Memory, reserved uint64) *boundedSink {
 	return &boundedSink{Sink: sink, most: max(4*int64(reserved), 3*memory.Size()) / storedCopies}
 }
 

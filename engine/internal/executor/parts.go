@@ -42,8 +42,11 @@ type parts struct {
 	block block
 	// outputs holds nil for those that have no row yet.
 	outputs []*output
-	// An output is finished, and another takes its place, once it has fullRows.
-	fullRows uint64
+	// An output is finished, and another takes its place, once it has fullRows. It is so early once it has fullBytes, if more may follow.
+	fullRows  uint64
+	fullBytes int64
+	// rowsLeft and turnsLeft count the rows and the outputs in turn that have not been finished.
+	rowsLeft, turnsLeft uint64
 }
 
 // shapeOf returns how many of a task's outputs may be open at once, and how many follow each other in each place.
@@ -73,6 +76,7 @@ func newParts(task model.RewriteTask, inputPoints uint64, schema parquetfile.Sch
 	p := &parts{
 		groupRows: uint32(min(uint64(rows), fullRows)), newFile: newFile, turn: turn, sink: sink, tag: task.StripeTag,
 		block: b, outputs: make([]*output, min(atOnce, b.count, schema.MostAtOnce())), fullRows: fullRows,
+		fullBytes: math.MaxInt64, rowsLeft: inputRows, turnsLeft: uint64(inTurn),
 	}
 	p.width, p.pieces = piecesFor(task.Inputs, inputPoints, len(p.outputs))
 	return p
@@ -154,10 +158,13 @@ func (p *parts) writeGroup(ctx context.Context, place int, stripes model.Stripes
 		return err
 	}
 	out.stripes, out.rows = out.stripes|stripes, out.rows+uint64(len(rows.Times))
-	if err := out.write(ctx, rows); err != nil || out.rows < p.fullRows {
+	if err := out.write(ctx, rows); err != nil || out.rows < p.fullRows && (out.spilled < p.fullBytes || p.turnsLeft <= 1) {
 		return err
 	}
-	p.outputs[place] = nil
+	p.outputs[place], p.rowsLeft, p.turnsLeft = nil, p.rowsLeft-min(p.rowsLeft, out.rows), max(p.turnsLeft-1, 1)
+	if out.rows < p.fullRows { // Long texts have filled it, so the others must take more rows.
+		p.fullRows = p.rowsLeft/p.turnsLeft + 1
+	}
 	if err := out.finish(); err != nil {
 		return err
 	}

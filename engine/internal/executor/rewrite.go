@@ -44,7 +44,7 @@ func (e *Executor) StreamRewrite(ctx context.Context, objects model.Objects, tas
 	}
 	_, inTurn := shapeOf(task)
 	stored := storedCopies * bytesOf(task.Inputs) / uint64(inTurn)
-	sink = boundOutputs(sink, memory, stored)
+	bounded := boundOutputs(sink, memory, stored)
 	held, err := r.reserve(ctx, memory, found.extent, stored)
 	if err != nil {
 		return account, err
@@ -57,7 +57,8 @@ func (e *Executor) StreamRewrite(ctx context.Context, objects model.Objects, tas
 	if err != nil {
 		return account, err
 	}
-	parts := newParts(task, found.points, schema, newFile, &r.turn, sink)
+	parts := newParts(task, found.points, schema, newFile, &r.turn, bounded)
+	parts.fullBytes = bounded.most / 2
 	t := r.newTransposition(task, found, schema, parts, held, memory.Size())
 	if err := t.writeAll(ctx, found.outlines); err != nil {
 		return account, err
