@@ -46,7 +46,8 @@ func DrawMeetings(seed uint64) History {
 		sleep 26s
 		write raw a@1s a@3s b@3s c@5s a@7s b@9s c@15s
 		settle`)
-	if d.chance(3) {
+	cleared := d.chance(3)
+	if cleared {
 		d.say("erase clear raw beside")
 	}
 	made := [][]string{slips[seed%kinds], slips[seed/kinds%kinds]}
@@ -67,7 +68,9 @@ func DrawMeetings(seed uint64) History {
 		d.meanwhile()
 	}
 	all := strings.Join(slices.Concat(made...), "\n")
-	if strings.Contains(all, "reopen") || strings.Contains(all+"\n", "clear raw\n") { // Those take points that the twin would have refused.
+	takesMore := strings.Contains(all, "reopen") || strings.Contains(all+"\n", "clear raw\n")               // The twin would have refused some points.
+	endsThinned := cleared && strings.Contains(all, "rollup raw beside") && strings.Contains(all, "delete") // A cleared rollup makes nothing again.
+	if takesMore || endsThinned {
 		d.say("undo all")
 	} else {
 		d.say("insist")

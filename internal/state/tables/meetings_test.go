@@ -372,3 +372,15 @@ func TestAWidenedWindowThatRetentionHidesIsNotCalledAllButWhole(t *testing.T) {
 	p.veil("minutes", window)
 	p.equal("those that are left under the veil", p.coverage("minutes").Widened, []model.Span(nil))
 }
+
+func TestNoUndoClearsARollupThatLacksTheRowsWhichItBringsBack(t *testing.T) {
+	p, window := rolledUp(t)
+	p.must(p.order(clearing("raw", "minutes")))
+	again, cut := p.mistake(setting("raw", rollingInto("minutes", time.Minute))), p.mistake(p.deleteOf(firstHalf(window)))
+	p.land("minutes")
+	cleared := p.mistake(clearing("raw", "minutes"))
+	p.refused(p.undo(again, cut, cleared), model.Precondition, fmt.Sprintf("leave out index %d", again))
+	p.must(p.undo(cut, cleared))
+	p.land("minutes")
+	p.must(p.undo(again))
+}

@@ -3,6 +3,7 @@ package tables
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
@@ -203,6 +204,12 @@ func (v *View) supersedes(order uint64, drop *logpb.Revocable) bool {
 
 // checkRevertible is for what no later entry has been noted for.
 func (v *View) checkRevertible(record *logpb.Revocable, undone []uint64) error {
+	for r := range v.thinnedAbove(record) {
+		if first := v.firstChange(r, undone); first.GetCleared() && !v.asReleased() && !v.restoring {
+			return model.Refuse(model.Precondition, "rollup %q would be cleared, and has made windows without the rows of index %d; leave out index %d, and undo that once they have landed again",
+				r.Into, record.Index, first.Index)
+		}
+	}
 	switch record.Kind {
 	case kindRollup:
 		r, drop := v.rollupUnder(record, undone)
@@ -253,12 +260,35 @@ func beforeOf(record *logpb.Revocable, table string) *logpb.TableRecord {
 
 // endsCleared reports whether a rollup is cleared once some orders have been undone.
 func (v *View) endsCleared(r *Tier, undone []uint64) bool {
-	for _, guard := range v.guardsOf(r.Into) {
-		if guard.Into == r.Into && slices.Contains(undone, guard.Index) {
-			return guard.Cleared
-		}
+	if first := v.firstChange(r, undone); first != nil {
+		return first.Cleared
 	}
 	return r.Cleared
+}
+
+// firstChange returns the oldest of some orders that has changed a rollup, or nil.
+func (v *View) firstChange(r *Tier, undone []uint64) *logpb.Revocable {
+	for _, guard := range v.guardsOf(r.Into) {
+		if guard.Into == r.Into && slices.Contains(undone, guard.Index) {
+			return guard
+		}
+	}
+	return nil
+}
+
+// thinnedAbove yields each rollup that has made windows without an order's rows, maybe several times.
+func (v *View) thinnedAbove(record *logpb.Revocable) iter.Seq[*Tier] {
+	return func(yield func(*Tier) bool) {
+		for _, name := range record.Tables {
+			for _, hidden := range v.Table(name).deletesAt(record.Index) {
+				for r := range v.above(name) {
+					if len(r.thinnedBy(&hidden)) > 0 && !yield(r) {
+						return
+					}
+				}
+			}
+		}
+	}
 }
 
 // clearings returns an obstacle for each rollup that has made windows without an order's rows, and could not make them again.
@@ -266,14 +296,10 @@ func (v *View) clearings(record *logpb.Revocable, undone []uint64) (obstacles []
 	if v.restoring { // The old cluster had set it again. Until this one does, those windows are not whole.
 		return nil
 	}
-	for _, name := range record.Tables {
-		for _, hidden := range v.Table(name).deletesAt(record.Index) {
-			for r := range v.above(name) {
-				if len(r.thinnedBy(&hidden)) > 0 && v.endsCleared(r, undone) {
-					what := fmt.Sprintf("the clearing of rollup %q, which has made windows without those rows; set it again first", r.Into)
-					obstacles = append(obstacles, &logpb.Revocable_Obstacle{Index: v.clearingOf(r).GetIndex(), What: what})
-				}
-			}
+	for r := range v.thinnedAbove(record) {
+		if v.endsCleared(r, undone) {
+			what := fmt.Sprintf("the clearing of rollup %q, which has made windows without those rows; set it again first", r.Into)
+			obstacles = append(obstacles, &logpb.Revocable_Obstacle{Index: v.clearingOf(r).GetIndex(), What: what})
 		}
 	}
 	return obstacles
