@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `TestARollupAndTheRetentionThatHidesItsPointsAreUndoneTogether`.
+**A twin.** The random histories that go through the pairs of mistakes found the same refusal where a drop of the raw table had frozen the windows. The check now goes by what that drop has kept.
+
+**Test.** `TestANewRollupIsUndoneWithTheDropThatHasFrozenIt`, `TestARollupAndTheRetentionThatHidesItsPointsAreUndoneTogether`.

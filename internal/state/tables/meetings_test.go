@@ -384,3 +384,13 @@ func TestNoUndoClearsARollupThatLacksTheRowsWhichItBringsBack(t *testing.T) {
 	p.land("minutes")
 	p.must(p.undo(again))
 }
+
+func TestANewRollupIsUndoneWithTheDropThatHasFrozenIt(t *testing.T) {
+	p := withUndoWindow(t)
+	p.add("raw", p.minuteAgo(3*day))
+	set := p.mistake(setting("raw", rollingInto("minutes", time.Minute)))
+	p.land("minutes")
+	cleared, drop := p.mistake(clearing("raw", "minutes")), p.mistake(p.dropOf("raw"))
+	p.equal("what blocks the rollup", p.blocker(set), "")
+	p.must(p.undo(set, cleared, drop))
+}

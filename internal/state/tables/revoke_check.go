@@ -76,12 +76,14 @@ func (v *View) veilers(set *logpb.Revocable, undone []uint64, files jobs.Lister,
 // checkRemakable refuses to take back the setting of a new rollup whose rows could not be made again. They would go at once.
 func (v *View) checkRemakable(record *logpb.Revocable, undone []uint64, files jobs.Lister, now int64) error {
 	into := v.Table(record.Into)
-	r, _ := v.rollupUnder(record, undone)
+	was, _ := v.tableUnder(record, record.Into, undone, true)
+	r := was.Rollup
 	if record.Kind != kindRollup || record.Policy != nil || r == nil {
 		return nil
 	}
+	source, _ := v.tableUnder(record, r.Source, undone, false)
 	sole := slices.Collect(r.windows.FrozenWithin(model.AllTime()))
-	for veiled := range v.Table(r.Source).veiled.Spans(v.uncountedAfter(record, undone)) {
+	for veiled := range source.veiled.Spans(v.uncountedAfter(record, undone)) {
 		if lost := v.pastAfter(r.Source, undone, now); veiled.Overlaps(lost) {
 			sole = append(sole, spans.Clip(veiled, lost))
 		}
@@ -212,7 +214,8 @@ func (v *View) checkRevertible(record *logpb.Revocable, undone []uint64) error {
 	}
 	switch record.Kind {
 	case kindRollup:
-		r, drop := v.rollupUnder(record, undone)
+		into, drop := v.tableUnder(record, record.Into, undone, false)
+		r := into.Rollup
 		if r == nil || !v.endsCleared(r, undone) || !r.Owes() {
 			return nil
 		}
@@ -237,17 +240,18 @@ func (v *View) hasOtherOrigin(drop *logpb.Revocable) bool {
 	return was != "" && is != "" && was != is && !narrows(was, is) && !narrows(is, was)
 }
 
-// rollupUnder returns the rollup that the undo of an order about one will meet, which may be nil. If that has been dropped
-// since, and the same undo brings it back, it also returns the drop.
-func (v *View) rollupUnder(record *logpb.Revocable, undone []uint64) (*Tier, *logpb.Revocable) {
-	for _, drop := range v.guardsOf(record.Into) {
-		if dropsRollup(drop) && drop.Table == record.Into && drop.Index > record.Index && slices.Contains(undone, drop.Index) && !v.asReleased() {
+// tableUnder returns a table as it was before the first drop after an order which the same undo takes back, and that drop.
+// If there is none, it returns the table as it is. A drop of the raw table below counts only if asked for.
+func (v *View) tableUnder(record *logpb.Revocable, table string, undone []uint64, orBelow bool) (*Table, *logpb.Revocable) {
+	for _, drop := range v.guardsOf(table) {
+		bears := drop.Kind == kindDrop && (drop.Table == table || orBelow && !dropsRollup(drop))
+		if bears && drop.Index > record.Index && slices.Contains(undone, drop.Index) && !v.asReleased() {
 			var was Table
-			was.load(beforeOf(drop, drop.Table))
-			return was.Rollup, drop
+			was.load(beforeOf(drop, table))
+			return &was, drop
 		}
 	}
-	return v.Table(record.Into).Rollup, nil
+	return v.Table(table), nil
 }
 
 // beforeOf returns nil for a table that an order has not kept.
