@@ -68,7 +68,7 @@ func DrawMeetings(seed uint64) History {
 		d.meanwhile()
 	}
 	all := strings.Join(slices.Concat(made...), "\n")
-	takesMore := strings.Contains(all, "reopen") || strings.Contains(all+"\n", "clear raw\n")               // The twin would have refused some points.
+	takesMore := strings.Contains(all, "reopen") || strings.Contains(all+"\n", "clear raw\n")                                                      // The twin would have refused some points.
 	endsThinned := cleared && strings.Contains(all, "rollup raw beside") && (strings.Contains(all, "delete") || strings.Contains(all, "drop raw")) // A cleared rollup makes nothing again.
 	if takesMore || endsThinned {
 		d.say("undo all")
