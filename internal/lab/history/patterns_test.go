@@ -18,7 +18,7 @@ func TestPlantedBugsOfPatternsAreFound(t *testing.T) {
 	for i, p := range []struct{ name, old, replacement string }{
 		{"a table that exists gets a pattern's retention", `t.Origin == "" && t.Schema == nil &&`, `t.Origin == "" &&`},
 		{"a new table gets its retention and no rollup", "range slices.Collect(s.fed(heir.pattern)) {", "range slices.Collect(s.fed(heir.pattern))[:0] {"},
-		{"the shortest pattern wins", "for length := len(table); length >= 0; length-- {", "for length := range len(table) + 1 {"},
+		{"the shortest pattern wins", "for length := min(len(table), model.MaxTableBytes); length >= 0; length-- {", "for length := range len(table) + 1 {"},
 	} {
 		t.Run(p.name, func(t *testing.T) {
 			patched, file := patch.New(t), filepath.Join("..", "..", "state", "tables", "patterns.go")
