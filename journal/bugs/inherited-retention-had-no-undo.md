@@ -12,4 +12,6 @@
 
 **Not built.** To list the heirs in the record of the pattern's order would copy that list for each new table. A record for each entry that begins tables would let `--erase` on one of them end the window of all. Two fields of the policy need no list.
 
-**Test.** `TestAnInheritedRetentionOnlyHidesRowsForAnUndoWindow`, `TestTheUndoOfAPatternsRetentionReachesItsHeirs`.
+**A twin.** The next tester (a model) cleared an exempting pattern, so that a new table fell to a shorter one (`undo-of-a-cleared-exemption-loses-rows`). The undo now reaches each table that would have matched it.
+
+**Test.** `TestTheUndoOfAClearedPatternReachesTheTablesThatHaveFallenToAShorterOne`, `TestAnInheritedRetentionOnlyHidesRowsForAnUndoWindow`, `TestTheUndoOfAPatternsRetentionReachesItsHeirs`.

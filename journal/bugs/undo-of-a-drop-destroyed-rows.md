@@ -10,4 +10,6 @@
 
 **Cost.** Such rows stay in the bucket until a window after the drop would have been final.
 
-**Test.** `TestTheUndoOfADropDestroysNothingForAnotherWindow`.
+**A twin.** The next tester (a model) gave the dropped name a retention, which stays after the undo and ended the protection with its own window (`undo-of-a-drop-under-a-new-retention-destroys-rows`). The drop now lingers under any retention, the later ones get a second window too, and the warning counts the rows.
+
+**Test.** `TestTheUndoOfADropDestroysNothingUnderARetentionThatWasSetSince`, `TestTheUndoOfADropDestroysNothingForAnotherWindow`.

@@ -107,7 +107,8 @@ func (s Maintenance) rehearseUndo(ctx context.Context, view *state.View, indexes
 		if policy := undoing.Retention; policy != nil {
 			table.Keep = durationpb.New(time.Duration(policy.Keep))
 		}
-		if policy := undoing.Retention; policy != nil && !policy.Paused && policy != t.Retention {
+		isDropped := undoing.Hidden == model.AllTime() && view.Lineage(t.Name).DropIsRevocable
+		if policy := undoing.Retention; policy != nil && !policy.Paused && (policy != t.Retention || isDropped) {
 			for file := range listed.Files(model.Selection{Table: undoing.Table, Span: view.Jobs().Past(t, policy, view.Clock().Wall)}) {
 				addTo(table.Expiring, &file)
 			}

@@ -14,9 +14,8 @@ import (
 
 // openDrops returns, oldest first, the drops of a table or of its rollups that nothing keeps from being undone.
 func (v *View) openDrops(table string) []*logpb.Revocable {
-	isFinal := func(o *logpb.Revocable_Obstacle) bool { return v.Revocable(o.Index) == nil }
 	return slices.DeleteFunc(v.guardsOf(table), func(guard *logpb.Revocable) bool {
-		return guard.Kind != kindDrop || guard.Table != table && guard.Tables[0] != table || slices.ContainsFunc(guard.Obstacles, isFinal)
+		return guard.Kind != kindDrop || guard.Table != table && guard.Tables[0] != table || v.isBlocked(guard)
 	})
 }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// The undo of a pattern's retention reaches the tables that have got it, and have not been given another. It shortens none,
+// The undo of a pattern's retention reaches the tables that have begun since, and have not been given another. It shortens none,
 // since no order could take that back.
 
 // heirsOf returns, in order, what the undo of an order does to such tables.
@@ -22,10 +22,17 @@ func (v *View) heirsOf(change *logpb.Revocable) (heirs []Undoing) {
 	}
 	for t := range v.Tables() {
 		own := t.Retention
-		if own.GetInheritedFrom() == "" || own.Index < change.Index || !slices.Contains(change.Tables, own.InheritedFrom) {
+		if own.GetInheritedFrom() == "" || own.Index < change.Index {
 			continue
 		}
-		earlier := cmp.Or(change.Policy, beforeOf(change, own.InheritedFrom).GetRetention())
+		earlier, from := own, own.InheritedFrom
+		for _, name := range change.Tables { // It may have fallen to its pattern only since a longer one was cleared.
+			was := cmp.Or(change.Policy, beforeOf(change, name).GetRetention())
+			prefix, isRoot := strings.CutSuffix(name, Wildcard)
+			if name == from || isRoot && was != nil && t.Rollup == nil && len(name) > len(from) && strings.HasPrefix(t.Name, prefix) {
+				earlier, from = was, name
+			}
+		}
 		if keepOf(own) < keepOf(earlier) {
 			heirs = append(heirs, Undoing{Table: t.Name, Retention: earlier, Hidden: model.AllTime()})
 		}

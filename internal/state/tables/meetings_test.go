@@ -394,3 +394,31 @@ func TestANewRollupIsUndoneWithTheDropThatHasFrozenIt(t *testing.T) {
 	p.equal("what blocks the rollup", p.blocker(set), "")
 	p.must(p.undo(set, cleared, drop))
 }
+
+func TestTheUndoOfADropDestroysNothingUnderARetentionThatWasSetSince(t *testing.T) {
+	p := withUndoWindow(t)
+	p.add("raw", p.minuteAgo(3*day))
+	drop := p.mistake(p.dropOf("raw"))
+	p.mistake(setting("raw", keeping(day)))
+	p.Pass(59 * time.Minute)
+	p.must(p.undo(drop))
+	p.Pass(time.Hour)
+	p.equal("the files that may go a window after the undo", p.expirable("raw"), 0)
+	p.Pass(time.Hour)
+	p.equal("the files that may go in the end", p.expirable("raw"), 1)
+}
+
+func TestNoSettingOfARollupMakesADropFinal(t *testing.T) {
+	p, window := rolledUp(t)
+	p.expire("raw", day)
+	drop := p.mistake(p.dropOf("minutes"))
+	wrong, right := p.mistake(setting("raw", rollingInto("minutes", day))), p.mistake(setting("raw", rollingInto("minutes", time.Minute)))
+	p.must(p.undo(right))
+	p.equal("the window once its correction is undone", p.jobs().Table("minutes").Grain, day)
+
+	above := p.mistake(setting("minutes", rollingInto("days", day)))
+	p.refused(p.rollUp("raw", "minutes", time.Hour), model.Precondition, fmt.Sprintf("the order at index %d could no longer be", drop))
+	p.must(p.undo(above))
+	p.must(p.undo(drop, wrong, p.mistake(setting("raw", rollingInto("minutes", time.Minute)))))
+	p.equal("the deletes that hide the old window", len(p.files("minutes", window)[0].PendingDeletes), 0)
+}

@@ -67,7 +67,7 @@ func (s *State) obstruct(guards []*logpb.Revocable, what string, env jobs.Env) {
 		s.awaitShields(guard, env)
 		obstacle := &logpb.Revocable_Obstacle{Index: env.At.Index, What: what}
 		switch known := s.Revocable(guard.Index).Obstacles; {
-		case slices.ContainsFunc(known, func(o *logpb.Revocable_Obstacle) bool { return s.Revocable(o.Index) == nil }): // That one stays for good.
+		case s.isBlocked(s.Revocable(guard.Index)):
 			continue
 		case len(known) == maxObstacles:
 			obstacle = &logpb.Revocable_Obstacle{What: "more orders than can be named"}
@@ -75,6 +75,11 @@ func (s *State) obstruct(guards []*logpb.Revocable, what string, env jobs.Env) {
 		record := s.amend(guard.Index)
 		record.Obstacles = append(record.Obstacles, obstacle)
 	}
+}
+
+// isBlocked reports whether an order has an obstacle that stays for good.
+func (v *View) isBlocked(guard *logpb.Revocable) bool {
+	return slices.ContainsFunc(guard.Obstacles, func(o *logpb.Revocable_Obstacle) bool { return v.Revocable(o.Index) == nil })
 }
 
 // awaitShields is for a delete that has just been applied. It has not reached the rows behind the shields of an order that

@@ -116,6 +116,9 @@ func (s *State) obey(order *logpb.Order, env jobs.Env) error {
 	if err := s.checkRoomToUndo(); err != nil && order.Revocable {
 		return err
 	}
+	if err := s.checkEndsNoWindow(order); err != nil {
+		return err
+	}
 	s.carryOut(order, plan, env)
 	return nil
 }

@@ -230,3 +230,13 @@ func TestEditsOfPatternsAreMadeAndUndoneAllOrNone(t *testing.T) {
 	p.add("sea", p.minuteAgo(0))
 	p.equal("the next table", p.chainOf("sea"), "sea keeps 9h0m0s > sea_old")
 }
+
+func TestTheUndoOfAClearedPatternReachesTheTablesThatHaveFallenToAShorterOne(t *testing.T) {
+	p := withUndoWindow(t)
+	p.must(p.setMarked("s*", keeping(time.Hour)))
+	p.must(p.setMarked("safe*", keeping(day)))
+	cleared := p.mistake(&logpb.Order{Table: "safe*", Action: &logpb.Order_Clear{Clear: jobs.Retention}})
+	p.must(p.addAll(state.NoCopy, 0, "safe_north", "sun"))
+	p.must(p.undo(cleared))
+	p.equal("the tables", p.chainOf("safe_north")+", "+p.chainOf("sun"), "safe_north keeps 24h0m0s, sun keeps 1h0m0s")
+}

@@ -51,6 +51,9 @@ func (s *State) revertRollup(record *logpb.Revocable, env jobs.Env) {
 	}
 	s.detach(s.Table(record.Into).Rollup)
 	s.withdraw(record.Into, model.AllTime(), record.Index, env)
+	if replaced := beforeOf(record, record.Into).GetRollup(); replaced != nil {
+		s.startRollup(replaced.Source, replaced.Policy, env)
+	}
 }
 
 // withdraw takes the rows that a rollup has made within a span since an index.

@@ -150,15 +150,31 @@ func (v *View) describeRollup(record *logpb.Revocable, order *logpb.Order) {
 	record.Tables = []string{order.Table, record.Into}
 	if order.GetSet() == nil || continues(r, order.Table, order.GetSet()) {
 		record.Policy, record.Cleared = r.Policy, r.Cleared
+	} else if r != nil && r.Source == order.Table && !r.Cleared && !v.asReleased() { // It has no rows, so its policy is all that an undo needs.
+		record.Before = []*logpb.TableRecord{{Name: r.Into, Rollup: &logpb.RollupRecord{Policy: r.Policy, Source: r.Source}}}
 	}
 }
 
-// canTakeBack is false of a new rollup that ends the record of another. None of those has a row, so it destroys nothing.
+// canTakeBack is false of a new rollup that restarts those above, or ends one that it has not kept. None of those has a row, so it destroys nothing.
 func (v *View) canTakeBack(record *logpb.Revocable) bool {
 	if into := v.Table(record.Into); record.Kind == kindRollup && record.Policy == nil {
-		return into.Rollup == nil && len(into.Targets) == 0
+		return (into.Rollup == nil || len(record.Before) > 0) && len(into.Targets) == 0
 	}
 	return record.Kind != logpb.Revocable_KIND_UNSPECIFIED
+}
+
+// checkEndsNoWindow refuses such a rollup if it would keep hidden rows from ever being brought back.
+func (v *View) checkEndsNoWindow(order *logpb.Order) error {
+	if order.GetSet().GetKind() != jobs.Rollup || v.asReleased() || v.restoring {
+		return nil
+	}
+	record := v.describe(order, nil)
+	for _, guard := range v.obstructedBy(record, nil) {
+		if len(guard.Spans) > 0 && !v.canTakeBack(record) && !v.isBlocked(guard) {
+			return model.Refuse(model.Precondition, "this could not be undone, and so the order at index %d could no longer be either; undo that first, or make it final with `keelson job deletes --erase %[1]d`", guard.Index)
+		}
+	}
+	return nil
 }
 
 // markedBy returns the windows that a delete keeps, or may redact.

@@ -72,6 +72,9 @@ func (s *State) revoke(order *logpb.Order, env jobs.Env) error {
 		record := s.Revocable(index)
 		retention := s.Table(record.Table).Retention
 		s.revert(record, env)
+		if record.Kind == kindDrop { // It has kept every row, whatever retention the name has been given since.
+			retention = nil
+		}
 		shortens := keepOf(retention) > keepOf(s.Table(record.Table).Retention)
 		if shortens && (record.Kind == kindRetention || record.Kind == kindDrop && !s.asReleased()) {
 			s.linger(index, retention)
@@ -103,8 +106,18 @@ func (s *State) linger(index uint64, longer *logpb.Policy) {
 		s.unguard(cow.Without(record.Tables, func(name string) bool { return name == record.Table }), map[uint64]bool{index: true})
 		record.Kind, record.Tables = kindRetention, []string{record.Table}
 		record.Spans, record.Before, record.Standing, record.WrittenFrom = nil, nil, nil, nil
+		for _, later := range s.earlierRetentions(record.Table, notFinal) { // The end of a later one's window would end this one's.
+			if later.Index > index {
+				prolong(s.amend(later.Index))
+			}
+		}
 	}
 	record.Undone, record.Policy, record.Obstacles = true, longer, nil
+	prolong(record)
+}
+
+// prolong gives an order a second window. One whose first has yet to begin has all of that left.
+func prolong(record *logpb.Revocable) {
 	if record.Due != 0 {
 		record.Due = spans.Plus(record.Due, record.Window)
 	}
