@@ -18,7 +18,7 @@ Until a delete is settled, a node that has seen a version id does not call it er
 
 **Cost.** One more entry for each batch of erased deletes. In a bucket with versions, one listing of them for each batch, and one request a turn while it waits. Writers need `s3:ListBucketVersions`. With the shipped lifecycle rule, `erased` comes a week later.
 
-**A twin.** The tester of this fix (a model) found that an adopted original from before versioning was turned on lies outside those prefixes. The pass now also asks for the key of each deleted original that had no version id, and a delete is settled only once its kept originals are gone (`TestAPassThroughTheVersionsAsksForOriginalsThatHadNone`).
+**A twin.** The tester of this fix (a model) found that an adopted original from before versioning was turned on lies outside those prefixes. The pass now also asks for the key of each deleted original that had no version id, and a delete is settled only once its kept originals are gone (`TestAPassThroughTheVersionsAsksForOriginalsThatHadNone`). The case still failed after that, since SeaweedFS lists such a version as the latest beneath its marker (`TestAnObjectFromBeforeVersioningIsFoundBeneathItsMarker`).
 
 **Left.** A standby's own old versions are not looked at.
 

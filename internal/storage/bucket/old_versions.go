@@ -62,11 +62,15 @@ func oldestDeletion(page *s3.ListObjectVersionsOutput) (oldest time.Time) {
 	for _, v := range page.Versions {
 		written[aws.ToString(v.Key)] = append(written[aws.ToString(v.Key)], aws.ToTime(v.LastModified))
 	}
+	deleted := map[string]bool{} // SeaweedFS calls a version with no id the latest, even beneath a marker.
 	for _, marker := range page.DeleteMarkers {
+		if aws.ToBool(marker.IsLatest) {
+			deleted[aws.ToString(marker.Key)] = true
+		}
 		written[aws.ToString(marker.Key)] = append(written[aws.ToString(marker.Key)], aws.ToTime(marker.LastModified))
 	}
 	for _, v := range page.Versions {
-		if aws.ToBool(v.IsLatest) || aws.ToInt64(v.Size) == 0 {
+		if aws.ToBool(v.IsLatest) && !deleted[aws.ToString(v.Key)] || aws.ToInt64(v.Size) == 0 {
 			continue
 		}
 		times := written[aws.ToString(v.Key)]

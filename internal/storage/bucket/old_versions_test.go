@@ -45,3 +45,18 @@ func TestAnOldVersionIsFoundBehindAPageOfCurrentOnes(t *testing.T) {
 		t.Errorf("it finds %v for a deletion after %v", at, deleted)
 	}
 }
+
+func TestAnObjectFromBeforeVersioningIsFoundBeneathItsMarker(t *testing.T) {
+	cfg := buckettest.SeaweedFS(t)
+	store := buckettest.Open(t, cfg)
+	if _, err := store.Create(t.Context(), "old/day.parquet", []byte("rows")); err != nil {
+		t.Fatal(err)
+	}
+	buckettest.EnableVersions(t, cfg)
+	if err := store.Delete(t.Context(), []string{"old/day.parquet"}); err != nil {
+		t.Fatal(err)
+	}
+	if at, _, err := store.OldestDeletion(t.Context(), "old/day.parquet", ""); at.IsZero() || err != nil {
+		t.Errorf("it finds %v, and %v", at, err)
+	}
+}
