@@ -166,7 +166,7 @@ func TestTheFinishFindsTheRollupOfACopyThatAnEarlierReleaseLetExpire(t *testing.
 			wrong = err
 		}
 	}
-	known.Bug(t, wrong)
+	known.Bug(t, wrong, "halves", "want {count:")
 }
 
 // unsealed counts the files of some tables that have no checksum of their footer.

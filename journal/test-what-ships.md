@@ -17,6 +17,7 @@ With the fix of the top tier's sums taken out, seed 32 finds that bug. It is now
 No seed has found a new bug in the product.
 
 **Wrong guesses.** I expected a mirror to pass over the files of the bulk table, which had no objects. It does so only outside the cluster's folder, so those files now get objects while there is a standby.
+I first kept the standby through the timed phases. Once every commit waited for the archive beside one, seed 239 got no answer for 30 s: a bare majority on a bucket of a second a call had to land a checkpoint first, since its logs of two entries no longer reached the archive. The promises allow that, so the standby has a storm of its own after those phases.
 I also took each refusal of an early undo for a violation, but an id that is minutes ahead of the cluster's clock is rightly refused.
 
 ## Real processes
@@ -27,7 +28,9 @@ I also took each refusal of an early undo for a violation, but an id that is min
 |---|---|
 | The run ends by making its hidden orders final. | Every older check of expiry and of deletes then holds as it was. The other way was to teach each of them the window, which would have loosened them. |
 | 800 series with names of 2,000 characters make each window a MiB. | Folds, additions and windows that are made ahead begin at that size, in every tier. Ordinary series would need about 9,000 of them, and a core for each cluster. |
-| Only two scripts have that ballast, and one in three a standby. | The scripts take most of CI's time. |
+| Only two scripts have that ballast. | The scripts take most of CI's time. |
+| Only those two have a standby, and half of the runs of `keelson chaos`. | Beside one, every commit waits for the archive. The scripts would no longer test plain commits, nor that those go on with no bucket. |
+| Late points pause for 3 s before some top windows close. | With a quarter of the load late, some earlier window was always due again, so none was ever made ahead. A print in a patched build showed that. |
 
 The checker does not promote the standby, and does not judge the lag that the cluster reports. The simulator does the first.
 

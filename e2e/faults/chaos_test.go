@@ -87,13 +87,11 @@ func stage(t *testing.T, config chaos.Config) *chaos.Stage {
 	return s
 }
 
-// featuresOf gives each test an undo window that its name draws, and one in three a standby. Ballast costs the most, so only
-// the tests that ask for it have that.
+// featuresOf gives each test an undo window that its name draws. Only the tests that ask for them have the rest: ballast is
+// costly, and beside a standby no commit is a plain one, which most of these faults aim at.
 func featuresOf(test string) chaos.Features {
-	seed := uint64(crc32.ChecksumIEEE([]byte(test)))
-	features := chaos.DrawFeatures(seed)
-	features.Standby, features.Ballast = seed%3 == 0, false
-	return features
+	drawn := chaos.DrawFeatures(uint64(crc32.ChecksumIEEE([]byte(test))))
+	return chaos.Features{UndoWindow: drawn.UndoWindow, Veils: drawn.Veils}
 }
 
 // shipped has every feature at once, with the default undo window.
@@ -120,7 +118,6 @@ func TestRandomFaultsMeetEveryFeatureAtOnce(t *testing.T) {
 	playWith(t, chaos.Config{Writers: 3, Features: shipped}, func(s *chaos.Stage) { s.Random(20 * time.Second) })
 }
 
-// A quarter of the load is late, so points come for a window while it is being uploaded.
 func TestTiersThatAreMadeAheadBesideSlowUploadsCountEveryPoint(t *testing.T) {
 	playWith(t, chaos.Config{Writers: 3, Features: shipped}, func(s *chaos.Stage) {
 		for range 3 {

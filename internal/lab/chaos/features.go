@@ -20,17 +20,17 @@ type Features struct {
 	UndoWindow time.Duration
 	// Veils lets the first retention be undone too, so that it only hides points for that long.
 	Veils bool
-	// Standby adds a second bucket and its mirror.
+	// Standby adds a second bucket and its mirror. No commit is then a plain one.
 	Standby bool
 	// Ballast makes windows so large that they are folded, added to and made ahead.
 	Ballast bool
 }
 
-// DrawFeatures returns a standby, ballast and an undo window, which for half of all seeds is the default.
+// DrawFeatures gives every seed ballast, half of them a standby, and half the default undo window.
 func DrawFeatures(seed uint64) Features {
 	r := rand.New(rand.NewPCG(seed, 1<<32))
 	window := pick(r, []time.Duration{defaultUndoWindow, defaultUndoWindow, 5 * time.Second, 0})
-	return Features{UndoWindow: window, Veils: r.IntN(2) == 0, Standby: true, Ballast: true}
+	return Features{UndoWindow: window, Veils: r.IntN(2) == 0, Standby: r.IntN(2) == 0, Ballast: true}
 }
 
 func (f Features) flags() []string {
@@ -52,6 +52,15 @@ func (s *Stage) layOutStandby() (*load.Bucket, error) {
 	}
 	s.Rig.Disk(standby.Bucket.Name).Detached = true
 	return bucketAt(standby.Store), nil
+}
+
+// lackingBucket returns what is owed while no writer can use the bucket. Beside a standby that is no answer, since every change
+// then waits for the archive.
+func (s *Stage) lackingBucket(otherwise record.Majority) record.Majority {
+	if s.config.Standby {
+		return record.Doubtful
+	}
+	return otherwise
 }
 
 // FailMirror kills or freezes the mirror for a time.
@@ -86,10 +95,20 @@ func (s *Stage) holdTiers(lengths ...time.Duration) {
 	}
 }
 
-// RaceTiers has the end of the next top window meet slow uploads.
+// RaceTiers lets the next top window fall due together with those below it, which takes a lull in late points. Its uploads are
+// then slow, and one late point comes while the lowest is on its way.
 func (s *Stage) RaceTiers() {
-	now := s.recorder.Now()
-	s.Sleep(record.Floor(now, record.TopWindow) + record.TopWindow - now)
+	const lull = 3 * time.Second
+	end := record.Floor(s.recorder.Now()+lull, record.TopWindow) + record.TopWindow
+	s.Sleep(end - lull - s.recorder.Now())
+	defer s.Load.Lull()()
+	s.Sleep(end - s.recorder.Now())
 	low := load.RollupDelay + between(s.random, 0, time.Second)
+	var late sync.WaitGroup
+	defer late.Wait()
+	late.Go(func() {
+		s.Sleep(between(s.random, load.RollupDelay, 2*low))
+		s.Load.Offer(tables.Lasting, record.Block{Last: record.Series - 1, From: end - record.Slot, To: end - record.Slot})
+	})
 	s.holdTiers(low, 0, low+between(s.random, 0, 2*time.Second))
 }

@@ -78,7 +78,7 @@ func (s *Stage) Random(length time.Duration) {
 		run(len(lanes)+2+visitors, new(sync.Mutex), time.Second, 10*time.Second, func(r *rand.Rand) { s.FailMirror(r.IntN(2) == 0, anyLength(r)) })
 	}
 	if s.config.Ballast {
-		run(len(lanes)+3+visitors, new(sync.Mutex), 0, record.TopWindow, func(*rand.Rand) { s.RaceTiers() })
+		run(len(lanes)+3+visitors, new(sync.Mutex), 0, 2*record.TopWindow, func(*rand.Rand) { s.RaceTiers() })
 	}
 	run(1, &sc.cluster, 5*time.Second, 25*time.Second, sc.episode)
 	running.Wait()

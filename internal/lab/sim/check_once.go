@@ -132,7 +132,8 @@ func (c *Cluster) checkEnd(before, after *state.View, end *logpb.JobEnd) {
 		return
 	}
 	for _, key := range job.GetOutputs() {
-		c.data.closed[key] = !after.Jobs().Reserved(key)
+		// The job's remainder may keep a key only for an upload that the checks have seen leave.
+		c.data.closed[key] = c.data.onTheWay[key] == 0 || !after.Jobs().Reserved(key)
 	}
 	c.checkLeftShut(after, job.GetOutputs())
 	switch {

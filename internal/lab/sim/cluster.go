@@ -89,7 +89,7 @@ type Cluster struct {
 	waiting   []*question
 	violation *Violation
 	unchecked bool
-	// mirrored is set while a standby is to get the object of every file.
+	// mirrored is set if a standby is to get the object of every file.
 	mirrored bool
 	// turning, if set, is told of each turning point.
 	turning func(turningPoint, []*Node)

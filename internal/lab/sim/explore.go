@@ -66,7 +66,7 @@ func Explore(seed uint64, trace io.Writer, traceMessages bool) Result {
 
 func explore(s *scenario) Result {
 	defer s.Close()
-	endStandby := s.keepStandby()
+	s.mirrored = s.features.standby && s.large == 0 && !endures(s.Seed) // The others have too many files to copy.
 	s.setPolicies()
 	s.offerLoad()
 	s.operate()
@@ -86,10 +86,12 @@ func explore(s *scenario) Result {
 		s.demandService()
 	}
 	s.demandRest()
-	endStandby()
 	if timed && endures(s.Seed) {
 		s.demandEndurance()
 		s.demandRest()
+	}
+	if s.mirrored {
+		s.stormBesideAStandby()
 	}
 	if s.chance(0.1) {
 		s.rollBackMajority()

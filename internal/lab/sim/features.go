@@ -13,7 +13,7 @@ type features struct {
 	undoWindow time.Duration
 	// tiers is as in Config.
 	tiers bool
-	// standby has mirrors copy the cluster throughout.
+	// standby asks for a second storm, through which mirrors copy the cluster.
 	standby bool
 }
 

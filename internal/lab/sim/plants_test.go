@@ -60,6 +60,15 @@ var basicPlants = []plant{
 		{"mirror/checkpoints.go", "append(present.Packs(), held.checkpoint)", "[]string{held.checkpoint}"},
 		{"mirror/checkpoints.go", "generationOf(o.Key) < generationOf(held.checkpoint)", "true"},
 	}},
+	{"an undo that makes no window again", Once, nil, []edit{
+		{"state/tables/revert.go", "s.mark(r, changeAt(thinned, env), env)", "_ = thinned"},
+	}},
+	{"an undo window that ends early", Undone, nil, []edit{
+		{"state/tables/revocable.go", "spans.Plus(int64(age), s.revocables[i].Window)", "spans.Plus(int64(age), s.revocables[i].Window/2)"},
+	}},
+	{"an addition that sums the counted files too", Once, nil, []edit{
+		{"maintenance/addition.go", "err := adder.Add(", "task.Inputs = rollup.Inputs\nerr := adder.Add("},
+	}},
 	{"voting below the floor", Disks, nil, []edit{
 		{"cluster/trust/restart.go", "r.floor = r.floorOf(s, self)", "_ = r.floorOf"},
 	}},

@@ -67,28 +67,29 @@ func (s *scenario) newRegion() *region {
 	return &region{scenario: s, store: bucket.NewMemory(s.trueTime), latency: s.between(2*time.Millisecond, 100*time.Millisecond)}
 }
 
-// keepStandby gives any scenario the standby that its seed has drawn. At its end that must catch up, and be fit for a promotion.
-func (s *scenario) keepStandby() (end func()) {
-	if !s.features.standby {
-		return func() {}
+// stormBesideAStandby adds one to a cluster at rest, and plays another storm. The standby must then catch up, and be fit for a
+// promotion. It comes after the timed phases, since every commit waits for the archive beside it, and so needs the bucket.
+func (s *scenario) stormBesideAStandby() {
+	if s.Err() != nil {
+		return
 	}
-	s.mirrored, s.large = true, 0
 	r := s.newRegion()
+	s.calm, s.duel = false, nil
+	s.offerLoad()
 	r.startMirrors()
-	return func() {
-		r.quiet = true
-		if r.Until(settleWithin, clientPause, r.isAdded) {
-			r.demandCatchingUp()
-		}
-		if r.Err() == nil {
-			r.rehearsePromotion()
-		}
-		r.retired, s.mirrored = true, false
-		for _, m := range r.mirrors {
-			m.kill()
-		}
-		r.Run(time.Second) // Their last requests arrive.
+	s.storm()
+	s.demandRest()
+	if r.quiet = true; r.Until(settleWithin, clientPause, r.isAdded) {
+		r.demandCatchingUp()
 	}
+	if r.Err() == nil {
+		r.rehearsePromotion()
+	}
+	r.retired = true
+	for _, m := range r.mirrors {
+		m.kill()
+	}
+	r.Run(time.Second) // Their last requests arrive.
 }
 
 // startMirrors adds the standby, and has faults strike its one or two mirrors until the region is quiet.

@@ -48,6 +48,7 @@ type Load struct {
 
 	veil      uint64 // the index of a revocable retention
 	values    atomic.Int64
+	lulls     atomic.Int64
 	lastIndex atomic.Uint64 // of a recently saved change
 
 	mu      sync.Mutex

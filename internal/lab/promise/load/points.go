@@ -25,8 +25,21 @@ func (l *Load) writeAny(ctx context.Context) {
 	if table == l.Record.Expiring && chance(0.02) {
 		block.From, block.To = -24*time.Hour, -24*time.Hour
 	}
+	if l.lulls.Load() > 0 && table == l.Record.Lasting {
+		block.To = l.Record.Now().Truncate(record.Slot)
+		block.From = block.To
+	}
 	persist(ctx, l.writing(table, block))
 }
+
+// Lull keeps late points and deletes from the lasting table until end is called.
+func (l *Load) Lull() (end func()) {
+	l.lulls.Add(1)
+	return func() { l.lulls.Add(-1) }
+}
+
+// Offer sends the points of a block once, whatever comes of it.
+func (l *Load) Offer(table string, block record.Block) { l.writing(table, block)(false) }
 
 // Write saves the points of a block.
 func (l *Load) Write(table string, block record.Block) error {
@@ -91,6 +104,9 @@ func (l *Load) Delete(block record.Block) error { return l.insist(l.deleting(blo
 
 // deleteAny looks for the deleted points at once. With an undo window, it then regrets half of its deletes.
 func (l *Load) deleteAny(ctx context.Context) {
+	if l.lulls.Load() > 0 {
+		return
+	}
 	block := l.anyBlock(1, 3*time.Second)
 	if chance(0.2) {
 		block = l.anyBlock(record.Series, 5*record.Slot)
