@@ -32,6 +32,7 @@ I also took each refusal of an early undo for a violation, but an id that is min
 | Only those two have a standby, and half of the runs of `keelson chaos`. | Beside one, every commit waits for the archive. The scripts would no longer test plain commits, nor that those go on with no bucket. |
 | Late points pause for 3 s before some top windows close. | With a quarter of the load late, some earlier window was always due again, so none was ever made ahead. A print in a patched build showed that. |
 
+Bugs that were planted in the program itself were caught on real processes: the top tier's sums, an addition that counts its window twice, and an undo window that ends early.
 The checker does not promote the standby, and does not judge the lag that the cluster reports. The simulator does the first.
 
 ## Tests that passed by luck
