@@ -149,7 +149,7 @@ func (p *player) lose(missing []past.MissingFile, victims []string) error {
 func (p *player) eraseAgain(e erasure, report *past.Report) error {
 	i := slices.IndexFunc(report.Deletes, func(d past.Delete) bool { return d.ID == e.id })
 	if i >= 0 && report.Deletes[i].Record != nil && !e.drops {
-		return p.eraseByRecord(e, report.Deletes[i])
+		return p.eraseByRecord(e, report.Deletes[i], len(report.Missing) > 0)
 	}
 	if i >= 0 && report.Deletes[i].Stands {
 		d := report.Deletes[i]
@@ -187,7 +187,7 @@ func (p *player) eraseAgain(e erasure, report *past.Report) error {
 }
 
 // eraseByRecord takes the delete's points from their raw table, whichever rollup it named.
-func (p *player) eraseByRecord(e erasure, d past.Delete) error {
+func (p *player) eraseByRecord(e erasure, d past.Delete, lacksFiles bool) error {
 	for _, rollup := range d.Resumes {
 		if err := p.model.Resume(rollup); err != nil {
 			return err
@@ -207,6 +207,9 @@ func (p *player) eraseByRecord(e erasure, d past.Delete) error {
 	for _, rollup := range d.Widened {
 		if e.keeping[rollup] == p.model.Window(rollup) {
 			return fmt.Errorf("%s has lost a window in a restore that the delete had kept", rollup)
+		}
+		if !lacksFiles && !slices.ContainsFunc(e.spans(), func(span meaning.Span) bool { return p.model.MayWiden(rollup, span) }) {
+			return fmt.Errorf("the restore has widened a delete in %s, which can make each window again that it cuts", rollup)
 		}
 		for _, span := range e.spans() {
 			p.model.Widen(rollup, span, e.picks)
@@ -237,7 +240,12 @@ func (p *player) restoreCluster(from *backup, destroy []string) (*past.Report, e
 		}
 	}
 	source := must(past.ReadBackup(&from.stored))
-	return p.restoreBy(restore.Request{From: source, To: source.State.Position().Index}, p.cluster.store)
+	request := restore.Request{From: source, To: source.State.Position().Index}
+	report, err := p.restoreBy(request, p.cluster.store)
+	if _, request.Widen = errors.AsType[*restore.WidenedError](err); request.Widen { // eraseByRecord asks whether that was needed.
+		return p.restoreBy(request, p.cluster.store)
+	}
+	return report, err
 }
 
 // restoreBy restores a cluster whose node has stopped. The plan reads the bucket through a store.
@@ -247,9 +255,6 @@ func (p *player) restoreBy(request restore.Request, store bucket.Store) (*past.R
 	}
 	cfg := restore.Config{Runtime: machine.System(), Store: store}
 	plan, err := restore.Plan(context.Background(), cfg, request)
-	if _, request.Widen = errors.AsType[*restore.WidenedError](err); request.Widen {
-		plan, err = restore.Plan(context.Background(), cfg, request)
-	}
 	if err == nil {
 		err = plan.Apply(context.Background(), restore.Options{ExpectWriters: 1})
 	}

@@ -111,6 +111,9 @@ var restorePlants = []plant{
 	{"a fork is trusted", "has|report", []edit{{recoveryCode + "restore/source.go", "case lags || forked || !r.continues(view, last):", "case lags:"}}},
 	{"an undone delete is repeated later", "should have", []edit{{recoveryCode + "restore/later.go", "append(r.Undone, report.Undone...);", "append(r.Undone, report.Undone[:0]...);"}}},
 	{"a restore gives an undo up", "should", []edit{{recoveryCode + "restore/undo_again.go", "if len(orders) == 0 {", "if len(orders) >= 0 {"}}},
+	{"a restore ends the undo of an earlier drop", "open to an undo", []edit{
+		{rules + "doubt.go", "	s.doubt(table, span)\n	s.amendBefore(", "	s.obstructMarks(table, span, \"a restore\", jobs.Env{})\n	s.amendBefore("},
+	}},
 	{"a delete on a rollup counts as applied when nothing refuses it", "erased", []edit{{rules + "repeat.go", "if points.Min <= points.Max {", "if false {"}}},
 	{"an unreadable checkpoint counts as none", "has|report|no checkpoint", []edit{{recoveryCode + "past/history.go", "case err != nil && !isGone(err):", "case false:"}}},
 	{"a restore that loses nothing doubts the past", "not called whole", []edit{{recoveryCode + "restore/begin.go", "if r.DoubtsAll {", "if true {"}}},

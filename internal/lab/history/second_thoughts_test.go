@@ -139,10 +139,21 @@ func (o *operator) restoreAndCheck() error {
 	if got, want := slices.Sorted(maps.Keys(o.revocable())), slices.Sorted(maps.Keys(open)); !slices.Equal(got, want) {
 		return fmt.Errorf("the deletes that can be undone are %v, and should be %v", got, want)
 	}
+	if last := o.lastDelete(); open[last] && !o.canUndo(last) {
+		return fmt.Errorf("the last order, %s, should be open to an undo, and that is refused", last)
+	}
 	for _, turbine := range turbines {
 		if err := o.compareSums(wind, turbine, time.Second, o.wanted()); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// lastDelete returns the id of the last event if that is a delete or a drop, on which nothing can then depend.
+func (o *operator) lastDelete() string {
+	if len(o.events) == 0 {
+		return ""
+	}
+	return o.events[len(o.events)-1].id
 }

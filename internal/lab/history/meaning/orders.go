@@ -337,10 +337,14 @@ func (m *Model) MustTakeDelete(name string, span Span) bool {
 
 // cutsFixed reports whether a span cuts a window that may be past counting again.
 func (m *Model) cutsFixed(t *table, span Span) bool {
-	return slices.ContainsFunc(m.upward(t)[1:], func(above *table) bool {
-		return slices.ContainsFunc([]Time{span.From, span.To}, func(end Time) bool {
-			return above.row(end).From != end && (m.halted(above, Cleared) || m.worn(above, above.row(end)))
-		})
+	return slices.ContainsFunc(m.upward(t)[1:], func(above *table) bool { return m.MayWiden(above.name, span) })
+}
+
+// MayWiden is cutsFixed for one rollup. Only there may a restore refuse to repeat a delete as it was.
+func (m *Model) MayWiden(name string, span Span) bool {
+	t := m.table(name)
+	return slices.ContainsFunc([]Time{span.From, span.To}, func(end Time) bool {
+		return t.row(end).From != end && (m.halted(t, Cleared) || m.worn(t, t.row(end)))
 	})
 }
 
