@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tidewell-grid/keelson/internal/recovery/restore"
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
@@ -92,14 +93,19 @@ func TestTheRetentionThatAnUndoBringsBackIsEased(t *testing.T) {
 	}
 }
 
-// The second backup is of a history in which a later command depends on the drop.
-func TestARestoreNamesTheUndoThatItsSourceRefuses(t *testing.T) {
-	r := onlyInARollup(t)
-	mistake := r.byMistake().drop(t, "hours")
+// undoneInAnotherHistory has undone a drop. The backup is of a history in which a later command depends on that drop.
+func undoneInAnotherHistory(t *testing.T) (r ruin, mistake uint64, backup *state.State) {
+	r = onlyInARollup(t)
+	mistake = r.byMistake().drop(t, "hours")
 	first := r.backUp(t)
 	r.setRollup(t, "hours")
-	second := r.backUp(t)
-	plan := must(r.restore(t, from(first)).undo(t, mistake).plan(t, from(second)))
+	backup = r.backUp(t)
+	return r.restore(t, from(first)).undo(t, mistake), mistake, backup
+}
+
+func TestARestoreNamesTheUndoThatItsSourceRefuses(t *testing.T) {
+	r, mistake, backup := undoneInAnotherHistory(t)
+	plan := must(r.plan(t, from(backup)))
 	if len(plan.Caveats) != 1 || !strings.Contains(plan.Caveats[0], fmt.Sprintf("go back to before index %d, or to", mistake)) {
 		t.Errorf("the report says %q", plan.Caveats)
 	}
