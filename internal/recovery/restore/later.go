@@ -190,15 +190,20 @@ func (r *Restore) findDoubts(ctx context.Context) {
 	slices.SortStableFunc(r.Doubted, func(a, b past.Range) int { return cmp.Compare(a.Table, b.Table) })
 }
 
-// openToOriginal returns, for each raw table of a copy, the times up to the present for which the original may have taken points.
-// It may have gone on after the copy's end, and a late point leaves no trace here.
+// openToOriginal returns, for each raw table of a copy that is rolled up, the times up to the present for which the original may have
+// taken points. It may have gone on after the copy's end, and a late point leaves no trace here. DoubtsNew covers the other tables.
 func (r *Restore) openToOriginal(present int64) (ranges []past.Range) {
 	if !r.Copy {
 		return nil
 	}
-	source := r.past.source
+	source, mayGetRollupBack := r.past.source, map[string]bool{}
+	for _, order := range source.Jobs().Revocables() {
+		if order.Kind == logpb.Revocable_KIND_DROP && order.Table != order.Tables[0] {
+			mayGetRollupBack[order.Tables[0]] = true
+		}
+	}
 	for _, table := range source.Jobs().SortedTables() {
-		if table.Rollup == nil {
+		if table.Rollup == nil && (len(table.Targets) > 0 || mayGetRollupBack[table.Name]) {
 			cutoff := source.Jobs().Policy(table.Name, source, jobs.Clock(source.Clock())).Cutoff
 			ranges = append(ranges, past.RangeOf(table.Name, model.Span{Min: min(cutoff, present), Max: present}))
 		}

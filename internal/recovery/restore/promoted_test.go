@@ -90,3 +90,22 @@ func TestAnOriginalThatAMoveHasLeftBehindIsRememberedForGood(t *testing.T) {
 		}
 	}
 }
+
+// No vouch is printed for such a table, and an adoption would take it to have lost the rows of its originals.
+func TestAPromotionDoubtsNoOldRowOfATableWithNoRollup(t *testing.T) {
+	r := newRuin(t)
+	r.save(t, at(1))
+	r.retain(t, "wind", 1_000_000*hour)
+	r.checkpoint(t)
+	if r = r.promoteAs(t, false); r.State.View().Jobs().Table("wind").HasLostRows(firstHour) {
+		t.Errorf("the report is %+v", r.report)
+	}
+}
+
+func TestARollupThatAnUndoBringsBackHasTheDoubtOfAPromotion(t *testing.T) {
+	r, _ := withAnHour(t)
+	mistake := r.byMistake().drop(t, "hours")
+	if r = r.promoteAs(t, false).undo(t, mistake); r.counted("hours") != 1 || r.isWhole("hours", firstHour) {
+		t.Errorf("the hour is counted %d times, after %+v", r.counted("hours"), r.report)
+	}
+}
