@@ -204,8 +204,11 @@ func (o *operator) backfill() error {
 	return o.send(nil, lines.String())
 }
 
-func (o *operator) erase() error {
-	turbine, from, length, drops := oneOf(o.rand, "", "a", "b", "c"), o.rand.IntN(windSeconds), 1+o.rand.IntN(windSeconds), o.rand.IntN(8) == 0
+func (o *operator) erase() error { return o.eraseOrDrop(8) }
+
+// eraseOrDrop drops the table in one of so many draws, unless it is rolled up.
+func (o *operator) eraseOrDrop(oneIn int) error {
+	turbine, from, length, drops := oneOf(o.rand, "", "a", "b", "c"), o.rand.IntN(windSeconds), 1+o.rand.IntN(windSeconds), o.rand.IntN(oneIn) == 0
 	span := meaning.Span{From: origin + time.Duration(from)*time.Second, To: origin + time.Duration(from+length)*time.Second}
 	method, request := "Delete", o.over(wind, span)
 	erases := func(r reading) bool {

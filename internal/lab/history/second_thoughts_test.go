@@ -43,7 +43,7 @@ func (o *operator) liveWithSecondThoughts() error {
 		for range o.rand.IntN(3) {
 			steps = append(steps, oneOf(o.rand, o.write, o.hide, o.undoOne, o.backUp))
 		}
-		thought := oneOf(o.rand, o.undoOne, o.undoOne, o.eraseOne, o.outwait, o.write)
+		thought := oneOf(o.rand, o.undoOne, o.undoOne, o.eraseOne, o.outwait, o.write, o.hide)
 		if round == 0 {
 			thought = o.undoOne
 		}
@@ -55,7 +55,7 @@ func (o *operator) liveWithSecondThoughts() error {
 // hide orders a delete that can be undone.
 func (o *operator) hide() error {
 	known := len(o.deletes)
-	err := o.erase()
+	err := o.eraseOrDrop(3)
 	for _, d := range o.deletes[known:] {
 		o.open[d.id] = true
 	}
