@@ -497,9 +497,9 @@ type CopyFilesRequest struct {
 	Source *CopySource `protobuf:"bytes,320,opt,name=source,proto3" json:"source,omitempty"`
 	// The ids, in 16 bytes each, of deletes and drops that the backup could undo.
 	HiddenDeletes [][]byte `protobuf:"bytes,321,rep,name=hidden_deletes,json=hiddenDeletes,proto3" json:"hidden_deletes,omitempty"`
-	// The backup's index, and the term and the nonce with which its epoch began. One of another history is refused.
+	// The backup's index and epoch, and the nonce with which that began. One of another history is refused.
 	BackupIndex uint64 `protobuf:"varint,322,opt,name=backup_index,json=backupIndex,proto3" json:"backup_index,omitempty"`
-	BackupTerm  uint64 `protobuf:"varint,324,opt,name=backup_term,json=backupTerm,proto3" json:"backup_term,omitempty"`
+	BackupEpoch uint64 `protobuf:"varint,324,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
 	BackupNonce uint64 `protobuf:"fixed64,325,opt,name=backup_nonce,json=backupNonce,proto3" json:"backup_nonce,omitempty"`
 	// The caller has asked for the rows of a delete, such as one that the backup hid.
 	ShowsDeleted  bool `protobuf:"varint,323,opt,name=shows_deleted,json=showsDeleted,proto3" json:"shows_deleted,omitempty"`
@@ -607,9 +607,9 @@ func (x *CopyFilesRequest) GetBackupIndex() uint64 {
 	return 0
 }
 
-func (x *CopyFilesRequest) GetBackupTerm() uint64 {
+func (x *CopyFilesRequest) GetBackupEpoch() uint64 {
 	if x != nil {
-		return x.BackupTerm
+		return x.BackupEpoch
 	}
 	return 0
 }
@@ -1763,7 +1763,7 @@ const file_keelson_v1_recovery_proto_rawDesc = "" +
 	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read\">\n" +
 	"\x14ReleaseBackupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
-	"\x06backup\x18\x02 \x01(\tR\x06backup\"\xff\x03\n" +
+	"\x06backup\x18\x02 \x01(\tR\x06backup\"\x81\x04\n" +
 	"\x10CopyFilesRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04into\x18\x02 \x01(\tR\x04into\x12\x14\n" +
@@ -1774,9 +1774,8 @@ const file_keelson_v1_recovery_proto_rawDesc = "" +
 	"\x06window\x18\xe6\x01 \x01(\v2\x19.google.protobuf.DurationR\x06window\x12/\n" +
 	"\x06source\x18\xc0\x02 \x01(\v2\x16.keelson.v1.CopySourceR\x06source\x12&\n" +
 	"\x0ehidden_deletes\x18\xc1\x02 \x03(\fR\rhiddenDeletes\x12\"\n" +
-	"\fbackup_index\x18\xc2\x02 \x01(\x04R\vbackupIndex\x12 \n" +
-	"\vbackup_term\x18\xc4\x02 \x01(\x04R\n" +
-	"backupTerm\x12\"\n" +
+	"\fbackup_index\x18\xc2\x02 \x01(\x04R\vbackupIndex\x12\"\n" +
+	"\fbackup_epoch\x18\xc4\x02 \x01(\x04R\vbackupEpoch\x12\"\n" +
 	"\fbackup_nonce\x18\xc5\x02 \x01(\x06R\vbackupNonce\x12$\n" +
 	"\rshows_deleted\x18\xc3\x02 \x01(\bR\fshowsDeleted\"w\n" +
 	"\n" +

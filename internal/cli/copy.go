@@ -88,8 +88,8 @@ func (c *backupsCopy) Run(ctx context.Context, s *session) error {
 }
 
 func (c *backupsCopy) newRequest(backup *state.View) *api.CopyFilesRequest {
-	began := backup.Jobs().FirstIntent()
-	return &api.CopyFilesRequest{Id: model.NewID().String(), Into: c.Into, BackupIndex: backup.Position().Index, BackupTerm: began.GetTerm(), BackupNonce: began.GetNonce()}
+	origin := copies.OriginOf(backup)
+	return &api.CopyFilesRequest{Id: model.NewID().String(), Into: c.Into, BackupIndex: origin.Index, BackupEpoch: origin.Epoch, BackupNonce: origin.Nonce}
 }
 
 func (c *backupsCopy) incomplete(cause error) error {

@@ -9,6 +9,8 @@
 **The fix.** From level 8 the state records the move. An original that was adopted before it is remembered for good once its key is found empty.
 The first idea was to have the promotion do that for all kept originals. It would have missed those that are still live then, and would have called a delete erased whose original a sync job had already put back.
 
+A tester showed the same below level 8, which has no place for a move. There the promotion does it at once, in the old records: see `garbage/level7_move.go`.
+
 **The cost.** Such a key takes no other file, even after its owner has deleted the original.
 
 **The tests.** `TestAnOriginalThatAMoveHasLeftBehindIsRememberedForGood`.

@@ -6,6 +6,7 @@
 
 **The cause.** The drill's indexes are far above production's, so every delete seemed to be earlier.
 
-**The fix.** The cluster refuses a backup from beyond its own index, or whose epoch began at the same term with another nonce. One from an epoch that production has since left too is not told apart.
+**The fix.** The cluster refuses a backup from beyond its own index, or whose epoch began with another nonce than that epoch's report has.
+The first fix compared the nonces of the two states if their first terms were equal. A tester passed it after one restart, which makes the terms leap.
 
 **The test.** `TestACopyRefusesTheBackupOfASecondCluster`.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/level"
-	"github.com/tidewell-grid/keelson/internal/recovery/past"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/erasures"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -60,16 +59,6 @@ func CheckRemade(backup *state.View, table string, span model.Span, undo []uint6
 	return slices.DeleteFunc(slices.Clone(undo), func(index uint64) bool { return slices.Contains(unremade, index) }), nil
 }
 
-// CheckHistory refuses a backup of a second cluster on a copy, whose indexes do not show which deletes are later. It takes the
-// backup's index and first intent.
-func CheckHistory(index uint64, began *logpb.LastIntent, now *state.View) error {
-	own := now.Jobs().FirstIntent()
-	if index > now.Position().Index || own != nil && began.GetTerm() == own.Term && began.GetNonce() != own.Nonce {
-		return model.Refuse(model.Precondition, "%v", past.ErrOtherHistory)
-	}
-	return nil
-}
-
 // LaterDeletes returns those that a copy must repeat, or erased rows would return. A drop is not among them: to ask
 // for the copy of a dropped table is to ask for those very rows.
 func (s Source) LaterDeletes(now *state.View) (deletes []model.Delete, _ error) {
@@ -110,10 +99,10 @@ func (s Source) LaterDeletes(now *state.View) (deletes []model.Delete, _ error) 
 	return deletes, nil
 }
 
-// livesEnded returns, by table, the index of its first drop since the backup, if no older row can have come back under its name.
+// livesEnded returns, by table, its first drop since the backup, if no older row can have come back under its name.
 // Only a copy or an adoption does that, and a state knows of every copy only since it was last raised or restored.
-func (s Source) livesEnded(now *state.View, all []*logpb.Erasure, earlier map[string]bool) map[string]uint64 {
-	work, ended := now.Jobs(), map[string]uint64{}
+func (s Source) livesEnded(now *state.View, all []*logpb.Erasure, earlier map[string]bool) map[string]*logpb.RowDelete {
+	work, ended := now.Jobs(), map[string]*logpb.RowDelete{}
 	if now.Level() < level.Eight {
 		return nil
 	}
@@ -123,20 +112,26 @@ func (s Source) livesEnded(now *state.View, all []*logpb.Erasure, earlier map[st
 	}
 	for _, erasure := range all {
 		if table, index := erasure.Record.Named, erasure.Delete.Index; erasure.Record.Drop && index > since && !earlier[string(erasure.Delete.Id)] {
-			ended[table] = min(index, cmp.Or(ended[table], index))
+			if first := ended[table]; first == nil || index < first.Index {
+				ended[table] = erasure.Delete
+			}
 		}
 	}
 	for _, copied := range work.TableCopies() {
-		if copied.Index > ended[copied.Into] {
+		if copied.Index > ended[copied.Into].GetIndex() {
 			delete(ended, copied.Into)
 		}
 	}
 	return ended
 }
 
-// isOfNamesake reports whether a delete has met only later tables with the names of the source's.
-func (s Source) isOfNamesake(erasure *logpb.Erasure, ended map[string]uint64) bool {
-	livedOn := func(table string) bool { return ended[table] == 0 || ended[table] > erasure.Delete.Index }
+// isOfNamesake reports whether a delete has met only later tables with the names of the source's. One that is final
+// before the drop has erased the rows that this only hid.
+func (s Source) isOfNamesake(erasure *logpb.Erasure, ended map[string]*logpb.RowDelete) bool {
+	livedOn := func(table string) bool {
+		drop, d := ended[table], erasure.Delete
+		return drop == nil || drop.Index > d.Index || tables.FinalIndex(drop) > tables.FinalIndex(d)
+	}
 	return !slices.ContainsFunc(s.Tables, livedOn) && !slices.ContainsFunc(erasure.Parts, func(part *logpb.Erasure_Part) bool { return livedOn(part.Table) })
 }
 

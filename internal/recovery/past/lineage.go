@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
 
 // A restored copy keeps the cluster's id, and the original goes on beside it. So the id does not tell the two histories
@@ -71,6 +72,18 @@ func (h *History) CheckBackup(ctx context.Context, backup, latest *state.State) 
 		case epoch == report.Ended.Epoch && report.Copy && index > report.Reached:
 			return fmt.Errorf("%w: it is of index %d, and this copy left the original by index %d", ErrOtherHistory, index, report.Reached)
 		}
+	}
+	return err
+}
+
+// CheckNonce returns ErrOtherHistory if a restore with another nonce began an epoch in this bucket. Zero passes for any.
+func CheckNonce(ctx context.Context, store bucket.Store, epoch, nonce uint64) error {
+	if epoch <= 1 || nonce == 0 {
+		return nil
+	}
+	report, err := readReport(ctx, store, epoch)
+	if report != nil && report.Nonce != 0 && report.Nonce != nonce {
+		return ErrOtherHistory
 	}
 	return err
 }

@@ -66,7 +66,9 @@ func (r *Restore) Apply(ctx context.Context, options Options) error {
 	}
 	r.inheritHolds()
 	r.source.InheritStandbys(r.standbys)
-	r.forgetOldBucket()
+	if err := r.forgetOldBucket(ctx); err != nil {
+		return err
+	}
 	first := r.source.View()
 	r.Seed, r.SeedIndex, r.RetentionTime = checkpoint.SeedKey(r.newID()), first.Position().Index, past.Instant(first.Clock().Now)
 	r.Start.Orders = past.PointOf(first).Orders

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery/audit"
 	"github.com/tidewell-grid/keelson/internal/recovery/past"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -88,33 +87,6 @@ func missingIn(r *past.Report, view *state.View) (files []model.File) {
 		}
 	}
 	return files
-}
-
-// forgetOldBucket is for a source that has lived in another bucket. What it has learned of that one says nothing of this one.
-func (r *Restore) forgetOldBucket() {
-	move := r.lastMove()
-	if move == nil {
-		return
-	}
-	r.source.ForgetPasses()
-	if r.Level >= level.Eight {
-		r.source.NoteMove(move)
-	}
-}
-
-// lastMove returns the one by which the cluster came into this bucket, or nil if that was before the source.
-func (r *Restore) lastMove() *logpb.Move {
-	for _, report := range append([]*past.Report{&r.Report}, r.past.reports...) {
-		if !report.Copy {
-			continue
-		}
-		move := &logpb.Move{Index: report.Start.Index, At: report.Start.Time.UnixNano()}
-		if report.Promoted || report == &r.Report && r.watcher.traces.Claim.IsStandby() {
-			move.MirroredUntil = move.At
-		}
-		return move
-	}
-	return nil
 }
 
 // inheritHolds keeps every backup as good as it was in the old cluster.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/recovery/copies"
 	"github.com/tidewell-grid/keelson/internal/server/health"
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -87,10 +88,26 @@ func TestACopyRefusesTheBackupOfASecondCluster(t *testing.T) {
 	r := newRuin(t)
 	r.checkpoint(t)
 	own, drill := r.backUp(t).View(), r.onACopy(t).restore(t, toTheEnd).backUp(t).View()
-	for range 2 { // After the restore, both have an epoch 2.
-		check(t, copies.CheckHistory(own.Position().Index, own.Jobs().FirstIntent(), r.State.View()))
-		expectRefusal(t, copies.CheckHistory(drill.Position().Index, drill.Jobs().FirstIntent(), r.State.View()), "another history")
+	for range 3 { // After the first restore, both have an epoch 2.
+		for _, backup := range []*state.View{own, r.backUp(t).View()} {
+			check(t, copies.OriginOf(backup).Check(t.Context(), r.store, r.State.View()))
+		}
+		expectRefusal(t, copies.OriginOf(drill).Check(t.Context(), r.store, r.State.View()), "another history")
 		r = r.restore(t, toTheEnd)
 		r.Pass(0)
+	}
+}
+
+func TestACopyRepeatsAnErasureUnderAHiddenDrop(t *testing.T) {
+	r := newRuin(t)
+	r.save(t, at(1))
+	source := r.sourceOf("wind")
+	drop := r.byMistake().drop(t, "wind")
+	r.erase(t, "wind", firstHour)
+	for _, then := range []func(){func() {}, func() { r.finalize(t, drop) }} {
+		then()
+		if got := must(source.LaterDeletes(r.State.View())); len(got) != 1 {
+			t.Errorf("it repeats %v", got)
+		}
 	}
 }

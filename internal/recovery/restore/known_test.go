@@ -53,10 +53,3 @@ func TestAPromotionDoubtsTheWindowOfALostForecast(t *testing.T) {
 	r.Pass(4 * time.Hour)
 	known.Bug(t, errorIf(r.isWhole("hours", ahead), "a window ahead of the promotion is whole"), "is whole")
 }
-
-func TestAPromotionAtLevel7RecordsItsMove(t *testing.T) {
-	r := newRuinAt(t, level.Seven)
-	r.adopt(t, "first")
-	r.checkpoint(t)
-	known.Bug(t, errorIf(!r.promote(t).State.View().Jobs().AwaitsFirstPass(), "no pass will look for what the mirror has left"), "no pass")
-}

@@ -4,9 +4,11 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery/restore"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -74,8 +76,11 @@ func TestASecondRestoreAcceptsTheLostObjectsThatTheFirstDid(t *testing.T) {
 
 // The sync job that fills the folder has yet to reach the new bucket.
 func TestAnOriginalThatAMoveHasLeftBehindIsRememberedForGood(t *testing.T) {
-	for _, moved := range []bool{false, true} {
-		r := newRuin(t)
+	for _, c := range []struct {
+		level level.Level
+		moved bool
+	}{{level.Newest, false}, {level.Newest, true}, {level.Seven, true}} {
+		r, moved := newRuinAt(t, c.level), c.moved
 		original, _ := r.adopt(t, "first")
 		if r.checkpoint(t); moved {
 			r = r.promote(t)
@@ -107,5 +112,39 @@ func TestARollupThatAnUndoBringsBackHasTheDoubtOfAPromotion(t *testing.T) {
 	mistake := r.byMistake().drop(t, "hours")
 	if r = r.promoteAs(t, false).undo(t, mistake); r.counted("hours") != 1 || r.isWhole("hours", firstHour) {
 		t.Errorf("the hour is counted %d times, after %+v", r.counted("hours"), r.report)
+	}
+}
+
+func TestAPromotionAtLevel7CondemnsTheCarriedOriginalsThatNoFileNeeds(t *testing.T) {
+	r := newRuinAt(t, level.Seven)
+	live, _ := r.adopt(t, "first")
+	erased := model.File{Key: model.CarriedPrefix + r.ID().String()}
+	for _, key := range []string{bucket.CarriedKey(live.Key), erased.Key} {
+		must(r.store.Create(t.Context(), key, []byte("rows")))
+	}
+	r.checkpoint(t)
+	r = r.promote(t)
+	r.releaseSweep(t)
+	r.run(t, &logpb.Job{Kind: jobs.Sweep}, &logpb.JobResult{Horizon: r.Now.UnixNano()})
+	if work := r.State.View().Jobs(); work.SweptBefore(work.Collected()) != 0 {
+		t.Error("a pass counts while the erased original is there")
+	}
+	r.collects(t, erased)
+}
+
+func TestTheVouchOfAPromotionEndsNoOlderDoubt(t *testing.T) {
+	r := newRuin(t)
+	r.save(t, at(1))
+	r.save(t, at(hour))
+	r.rollUp(t, "hours", firstHour)
+	r.land(t, "hours", secondHour)
+	r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_LeftBehind{LeftBehind: &logpb.Span{MinTime: 5, MaxTime: 5}}})
+	plan := r.planPromotion(t, false)
+	r = r.apply(t, plan, restore.Options{})
+	for _, rows := range plan.InDoubt() {
+		r.order(t, &logpb.Order{Table: rows.Table, Action: &logpb.Order_Vouch{Vouch: &logpb.Span{MinTime: rows.From.UnixNano(), MaxTime: rows.To.UnixNano()}}})
+	}
+	if r.isWhole("hours", firstHour) || !r.isWhole("hours", secondHour) {
+		t.Errorf("only the first hour lacks points, and it advises %v", plan.InDoubt())
 	}
 }

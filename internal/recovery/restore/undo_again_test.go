@@ -195,6 +195,10 @@ func TestARestoreNamesTheHiddenOrdersThatItsSourceMakesFinal(t *testing.T) {
 func (r ruin) promote(t *testing.T) ruin { return r.promoteAs(t, true) }
 
 func (r ruin) promoteAs(t *testing.T, lossless bool) ruin {
+	return r.apply(t, r.planPromotion(t, lossless), restore.Options{})
+}
+
+func (r ruin) planPromotion(t *testing.T, lossless bool) *restore.Restore {
 	r.archive(t)
 	end := must(r.chain().End(t.Context())).Cursor
 	must(r.chain().FenceFrom(t.Context(), end, 0, ""))
@@ -202,8 +206,7 @@ func (r ruin) promoteAs(t *testing.T, lossless bool) ruin {
 	check(t, err)
 	claim.Standby.Promoting = true
 	check(t, discovery.Replace(t.Context(), r.store, claim, etag))
-	plan := must(restore.PlanPromotion(t.Context(), on(r.store), restore.Promotion{State: r.backUp(t), End: end, Lossless: lossless}))
-	return r.apply(t, plan, restore.Options{})
+	return must(restore.PlanPromotion(t.Context(), on(r.store), restore.Promotion{State: r.backUp(t), End: end, Lossless: lossless}))
 }
 
 func TestAPromotionPassesOnWhatBecameOfARevivedDelete(t *testing.T) {

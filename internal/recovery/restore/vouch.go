@@ -44,6 +44,11 @@ func (r *Restore) givenUp() (ranges []past.Range) {
 		for _, rows := range byTable[t.Name] {
 			doubted.Add(past.SpanOf(rows.From, rows.To))
 		}
+		if r.Copy { // Its doubt covers the whole past, in which other losses may lie.
+			for older := range work.OwnDoubts(t.Name) {
+				doubted.Cut(older)
+			}
+		}
 		for span := range doubted.Spans(model.AllTime()) {
 			ranges = append(ranges, past.RangeOf(t.Name, span))
 		}

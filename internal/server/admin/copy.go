@@ -35,7 +35,8 @@ func (r Recovery) CopyFiles(ctx context.Context, req *connect.Request[api.CopyFi
 	if view.Answered(id) { // New copies could not be committed under this id, and what became of the first is not known here.
 		return nil, model.Refuse(model.Conflict, "the id %s has been used; drop the table %q with --erase, and copy it again", id, req.Msg.Into)
 	}
-	if err := copies.CheckHistory(req.Msg.BackupIndex, &logpb.LastIntent{Term: req.Msg.BackupTerm, Nonce: req.Msg.BackupNonce}, view); err != nil {
+	origin := copies.Origin{Epoch: req.Msg.BackupEpoch, Index: req.Msg.BackupIndex, Nonce: req.Msg.BackupNonce}
+	if err := origin.Check(ctx, r.store, view); err != nil {
 		return nil, err
 	}
 	if req.Msg.First {

@@ -121,6 +121,31 @@ func (v *View) ToVouchFor(table string, doubted model.Span) model.Span {
 	return span
 }
 
+// OwnDoubts yields the windows that a rollup above a table is in doubt of, other than for a doubt of the rollup below it.
+func (v *View) OwnDoubts(table string) iter.Seq[model.Span] {
+	var own spans.Timeline
+	for r := range v.above(table) {
+		doubted := r.doubts()
+		if below := v.Table(r.Source).Rollup; below != nil {
+			inherited := below.doubts()
+			for span := range inherited.Spans(model.AllTime()) {
+				doubted.Cut(r.align(span))
+			}
+		}
+		if start := startOf(r.Policy); start > model.AllTime().Min { // No vouch reaches what precedes it.
+			doubted.Cut(spans.Through(start - 1))
+		}
+		own.AddAll(doubted.Spans(model.AllTime()))
+	}
+	return own.Spans(model.AllTime())
+}
+
+func (r *Tier) doubts() spans.Timeline {
+	doubted := spans.TimelineOf(r.windows.Short(model.AllTime()))
+	doubted.AddAll(r.windows.Surplus().Spans(model.AllTime()))
+	return doubted
+}
+
 // isDoubted reports whether a rollup above a table, whose windows are no longer than some size, may lack points in a span or count deleted ones.
 func (v *View) isDoubted(table string, span model.Span, size int64) bool {
 	for r := range v.above(table) {

@@ -1,0 +1,51 @@
+package restore
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/recovery/past"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+)
+
+// forgetOldBucket is for a source that has lived in another bucket. What it has learned of that one says nothing of this one.
+func (r *Restore) forgetOldBucket(ctx context.Context) error {
+	move := r.lastMove()
+	if move == nil {
+		return nil
+	}
+	r.source.ForgetPasses()
+	if r.Level >= level.Eight {
+		r.source.NoteMove(move)
+		return nil
+	}
+	if !r.past.source.Jobs().MayKnowOriginals() {
+		return nil
+	}
+	var carried []string
+	for object, err := range bucket.Objects(ctx, r.cfg.Store, bucket.CarriedPrefix) {
+		if err != nil {
+			return fmt.Errorf("list the carried originals: %w", err)
+		}
+		carried = append(carried, object.Key)
+	}
+	r.source.SettleMove(carried, r.past.latest)
+	return nil
+}
+
+// lastMove returns the one by which the cluster came into this bucket, or nil if that was before the source.
+func (r *Restore) lastMove() *logpb.Move {
+	for _, report := range append([]*past.Report{&r.Report}, r.past.reports...) {
+		if !report.Copy {
+			continue
+		}
+		move := &logpb.Move{Index: report.Start.Index, At: report.Start.Time.UnixNano()}
+		if report.Promoted || report == &r.Report && r.watcher.traces.Claim.IsStandby() {
+			move.MirroredUntil = move.At
+		}
+		return move
+	}
+	return nil
+}
