@@ -106,7 +106,7 @@ var plants = []plant{
 		{"internal/lab/history/restore.go", "p.backUp(40 * time.Minute)", "p.backUp(0)"},
 	}},
 	{"a restore brings back erased rows", undeleted, []edit{
-		{"internal/recovery/restore/repeat.go", "for _, order := range orders {", "for _, order := range orders[:0] {"},
+		{"internal/recovery/past/obey.go", "for _, order := range orders {", "for _, order := range orders[:0] {"},
 	}},
 
 	{"expiry does not wait for a rollup", uncounted, []edit{
@@ -188,7 +188,7 @@ var plants = []plant{
 		{rules + "whole.go", "rows := s.shown(env.Catalog, r.Into, r.align(span))", "rows := r.align(span)\n\ts.windowsOf(r).RedactToFreeze(rows)"},
 	}},
 	{"a restore vouches for the time that it lost", uncounted, []edit{
-		{rules + "doubt.go", "s.doubt(t.Name, model.Span{", "_ = (model.Span{"},
+		{rules + "doubt.go", "s.doubtForGood(t.Name, model.Span{", "_ = (model.Span{"},
 		{"internal/recovery/restore/begin.go", "range r.Doubted {", "range r.Doubted[:0] {"},
 		{"internal/recovery/restore/begin.go", "if r.DoubtsAll {", "if false {"},
 	}},
