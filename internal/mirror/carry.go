@@ -76,7 +76,7 @@ func (m *mirror) payDebts(ctx context.Context) (failure error) {
 	case !isListing:
 		b.debts = append(slices.DeleteFunc(b.debts, func(d debt) bool { return tried[d.Key] }), left.debts...)
 	case gaveUp == nil:
-		b.debts, b.unlisted = left.debts, left.unlisted
+		b.debts, b.unlisted, m.hasListed = left.debts, left.unlisted, len(left.debts) == 0
 	}
 	return cmp.Or(gaveUp, failure)
 }

@@ -56,7 +56,7 @@ func (m *mirror) open(ctx context.Context) error {
 	view := held.View()
 	m.held.Store(&holding{view: view, checkpoint: m.end.Checkpoint})
 	m.seen.Store(view)
-	if m.checkPrimary(m.claim.Standby) == nil { // Otherwise only a later epoch may follow.
+	if m.checkPrimary(m.claim.Standby) == nil && (!m.end.isFenced || m.claim.Standby.Promoting) { // Otherwise only a later epoch may follow.
 		m.source = &source{state: held, view: view, cursor: m.end.Source, width: leastWidth, heardAt: m.Runtime.Now()}
 	}
 	return nil
@@ -245,6 +245,9 @@ func (m *mirror) lastCheckpoint(ctx context.Context) (string, error) {
 		return m.end.Checkpoint, nil
 	}
 	last, err := m.chainIn(m.Standby, m.claim.Cluster).Last(ctx)
+	if last != nil && last.Stopper { // That promotion was abandoned.
+		last, err = m.chainIn(m.Standby, m.claim.Cluster).Read(ctx, last.After.Number)
+	}
 	if last == nil {
 		return "", err
 	}

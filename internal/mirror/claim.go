@@ -40,6 +40,22 @@ func (c Config) errNoClaim() error {
 	return refuse("%v has lost its claim, so it cannot be promoted. See that nothing else deletes there, empty it, and start the mirror again", c.Standby.Place)
 }
 
+// abandonPromotion takes the mark of a promotion away, if the cluster has been restored since that was broken off. One that is still
+// under way then fails, since its last write is a change of the claim.
+func (c Config) abandonPromotion(ctx context.Context) error {
+	claim, etag, err := discovery.ReadClaimToReplace(ctx, c.Standby)
+	if err != nil || !claim.Standby.Promoting || c.checkPrimary(claim.Standby) != nil {
+		return nil // Whoever reads the claim next says what is wrong.
+	}
+	asking, cancel := c.Runtime.WithTimeout(ctx, reachPatience)
+	defer cancel()
+	if old, _ := discovery.ReadClaim(asking, c.Primary); old.IsStandby() || !old.Ends(discovery.Cluster{ID: claim.ID, Epoch: claim.Standby.Reserved}) {
+		return nil
+	}
+	claim.Standby.Promoting = false
+	return discovery.Replace(ctx, c.Standby, claim, etag)
+}
+
 // amendClaim stores a change of the claim, which it makes again if another has come first.
 func (m *mirror) amendClaim(ctx context.Context, change func(*discovery.Claim)) error {
 	for {

@@ -257,6 +257,11 @@ func (m *mirror) leap(ctx context.Context) error {
 	if err := m.reserve(ctx, view); err != nil {
 		return err
 	}
+	if m.end.isFenced && m.end.Cluster != extent.Cluster { // The abandoned promotion may have left its own report of that epoch.
+		if err := m.renewRecords(ctx, view); err != nil {
+			return err
+		}
+	}
 	if m.end.Cluster != extent.Cluster {
 		if err := m.findEnd(ctx, extent.Cluster); err != nil {
 			return err

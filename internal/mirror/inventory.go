@@ -63,6 +63,9 @@ func (m *mirror) refill(ctx context.Context, view *state.View, lacking iter.Seq[
 // proveObjects fails unless the standby has the object of every live file that is no other program's. It copies whatever it can.
 // The loop goes on meanwhile, since the archive could be trimmed before a long listing has ended.
 func (m *mirror) proveObjects(ctx context.Context, patience time.Duration) (Absent, error) {
+	if m.hasListed {
+		return Absent{}, nil
+	}
 	var left gaps
 	var failure error
 	var hasEnded atomic.Bool

@@ -129,6 +129,8 @@ type mirror struct {
 	hashedAt time.Time
 	// hasFenced is set once a promotion may have put its stopper. isWaiting is set while it follows only until something else ends.
 	hasFenced, isWaiting bool
+	// hasListed is set once this run has copied what a listing of the standby has shown it to lack.
+	hasListed bool
 
 	// held is nil until the standby is known to hold a state.
 	held atomic.Pointer[holding]
@@ -207,10 +209,7 @@ func Once(ctx context.Context, cfg Config) (Copy, error) {
 	if err := m.until(ctx, copyPatience, func() bool { return m.covers(target) }); err != nil {
 		return Copy{}, err
 	}
-	var absent Absent
-	if !m.source.hasLeapt || m.copier.hasForgiven { // A leap has just listed the standby.
-		absent, err = m.proveObjects(ctx, copyPatience)
-	}
+	absent, err := m.proveObjects(ctx, copyPatience)
 	if err == nil {
 		err = m.finishRevoked(ctx, copyPatience)
 	}
@@ -261,7 +260,11 @@ func (m *mirror) until(ctx context.Context, patience time.Duration, done func() 
 // round reads on in the cluster's archive, and brings the standby up to there if it can. It is safe to repeat after any error.
 func (m *mirror) round(ctx context.Context) error {
 	if !m.opened {
-		if err := m.open(ctx); err != nil {
+		err := m.abandonPromotion(ctx)
+		if err == nil {
+			err = m.open(ctx)
+		}
+		if err != nil {
 			return err
 		}
 	}

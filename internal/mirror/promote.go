@@ -74,13 +74,16 @@ func (p *Promotion) Apply(ctx context.Context, loseTheRest bool, options restore
 func (p *Promotion) apply(ctx context.Context, outcome *Outcome, loseTheRest bool, options restore.Options) error {
 	m := p.m
 	// That takes a dozen calls in turn, for which the old cluster's writes need not pause.
-	if err := bucket.Probe(ctx, m.Runtime, m.Standby.Store, "restore"); errors.Is(err, bucket.ErrUnfit) {
-		return err
-	}
+	var probed error
+	probing := m.Runtime.NewGroup()
+	probing.Go(func() { probed = bucket.Probe(ctx, m.Runtime, m.Standby.Store, "restore") })
+	isFit := func() bool { probing.Wait(); return !errors.Is(probed, bucket.ErrUnfit) }
 	if p.Name != "" {
-		outcome.Shortfall = p.takeTheRest(ctx, outcome, loseTheRest)
+		outcome.Shortfall = p.takeTheRest(ctx, outcome, loseTheRest, isFit)
 	}
 	switch {
+	case !isFit():
+		return probed
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case outcome.Shortfall != nil && !loseTheRest:
@@ -106,13 +109,16 @@ func (p *Promotion) apply(ctx context.Context, outcome *Outcome, loseTheRest boo
 //
 // It catches up and lists before it fences, so that writes pause only for the last moments, and a standby that cannot be made whole
 // costs the cluster nothing. With the consent to lose the rest it fences all the same, so that the old cluster confirms no more.
-func (p *Promotion) takeTheRest(ctx context.Context, outcome *Outcome, loseTheRest bool) error {
+func (p *Promotion) takeTheRest(ctx context.Context, outcome *Outcome, loseTheRest bool, isFit func() bool) error {
 	m, unread := p.m, p.old.End.Unread
 	if p.old.ID == "" || !loseTheRest && (p.Unreached != nil || unread != nil) {
 		return errors.Join(p.Unreached, unread)
 	}
-	if m.source != nil && clusterOf(m.source.view) != p.old.Cluster {
+	if m.source == nil || clusterOf(m.source.view) != p.old.Cluster {
 		m.source = nil // So it leaps at once.
+		if err := m.abandonPromotion(ctx); err != nil {
+			return err
+		}
 	}
 	behind := m.until(ctx, restPatience, func() bool { return m.covers(p.old) || m.chainCovers(p.old) })
 	if p.Unreached != nil {
@@ -128,7 +134,7 @@ func (p *Promotion) takeTheRest(ctx context.Context, outcome *Outcome, loseTheRe
 		shortfall = errors.Join(shortfall, ErrRemoved)
 	}
 	isOthers := errors.Is(shortfall, ErrRemoved) || errors.Is(shortfall, errOtherHistory)
-	if shortfall != nil && (!loseTheRest || isOthers || ctx.Err() != nil) {
+	if !isFit() || shortfall != nil && (!loseTheRest || isOthers || ctx.Err() != nil) {
 		return shortfall
 	}
 	return errors.Join(unproven, p.fenceAndCopy(ctx, outcome, behind))

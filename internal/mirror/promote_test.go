@@ -11,6 +11,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/mirror"
+	"github.com/tidewell-grid/keelson/internal/recovery/past"
 	"github.com/tidewell-grid/keelson/internal/recovery/restore"
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -149,4 +150,33 @@ func TestAnOldClusterStopsOnceItCanBeReachedAfterAPromotionWithALoss(t *testing.
 		}
 		known.Bug(s.t, wrong, "still confirms")
 	})
+}
+
+func TestAStandbyFollowsARestoreThatHasOvertakenItsBrokenOffPromotion(t *testing.T) {
+	for _, runsMirror := range []bool{true, false} {
+		atSite(t, func(s *site) {
+			cfg := s.keep(s.south(), s.north())
+			failing, marks := cfg, 0
+			failing.Standby.Store = watching(s.to, func(r bucket.Request) error {
+				if r.Op.Writes() && r.Key == layout.ClaimKey {
+					if marks++; marks > 1 {
+						return bucket.ErrDenied
+					}
+				}
+				return nil
+			})
+			if outcome, err := s.promote(failing, false); err == nil || outcome.Fence != mirror.Fenced {
+				s.t.Fatalf("the promotion ends with %v", err)
+			}
+			restored := s.restore(s.south(), restore.Request{})
+			file := restored.save(rows)
+			if runsMirror {
+				s.check(s.mirrorFor(cfg, 3*time.Second))
+			}
+			restored.moves(cfg, s.north(), file)
+			if report := must(past.Bucket{Store: s.to}.ReadReport(s.t.Context(), 2)); report.Promoted {
+				s.t.Error("the restored epoch has the report of the promotion")
+			}
+		})
+	}
 }
