@@ -157,16 +157,17 @@ func (m *mirror) findLacking(ctx context.Context, view *state.View) (iter.Seq[mo
 	return lackingIn(listing, wanted), nil
 }
 
-// listRecords leaves out the receipts whose ETags are known.
+// listRecords leaves out the receipts whose ETags are known, and those from beyond the state.
 func (m *mirror) listRecords(ctx context.Context, view *state.View, known map[string]string) (records []model.File, _ error) {
 	for epoch := uint64(2); epoch <= view.Roster().Epoch; epoch++ {
 		records = append(records, model.File{Key: layout.ReportKey(epoch)})
 	}
+	beyond := layout.OrderKey(view.Roster().Cluster, view.Position().Index+1, 0)
 	for o, err := range bucket.Objects(ctx, m.Primary, layout.OrderPrefix(view.Roster().Cluster)) {
 		if err != nil {
 			return nil, err
 		}
-		if etag, found := known[o.Key]; !found || etag != o.ETag {
+		if etag, found := known[o.Key]; o.Key < beyond && (!found || etag != o.ETag) {
 			records = append(records, model.File{Key: o.Key, Bytes: uint64(o.Size)})
 		}
 	}

@@ -9,10 +9,12 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/mirror"
 	"github.com/tidewell-grid/keelson/internal/recovery/restore"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
@@ -181,6 +183,20 @@ func TestAReceiptThatTheClusterHasRewrittenIsRewrittenInTheStandby(t *testing.T)
 		s.check(s.mirrorFor(cfg, 3*time.Second))
 		if receipt, _, err := s.to.Get(s.t.Context(), key); string(receipt) != "hash" {
 			s.t.Errorf("the standby has %q: %v", receipt, err)
+		}
+	})
+}
+
+// A leap copies receipts before the standby has reached them, and in no order. A delete's may be there without that of its undo.
+func TestAPromotionObeysNoReceiptFromBeyondItsState(t *testing.T) {
+	atSite(t, func(s *site) {
+		s.save(rows)
+		s.mustCopy()
+		s.erase("wind")
+		later := archive.OrdersBetween(s.State.View(), 0, s.State.Position().Index)
+		s.check(archive.SaveOrders(s.t.Context(), machine.System(), s.to, "test", later...))
+		if deletes := must(s.promote(s.south().to(s.north()), false)).Deletes; len(later) == 0 || len(deletes) > 0 {
+			s.t.Errorf("of %d later orders it repeats %+v", len(later), deletes)
 		}
 	})
 }

@@ -8,6 +8,6 @@
 
 **Fix.** No adopted file and none of the engine's is forgiven. A promotion and each `--once` list the standby, copy what it lacks, and refuse if a live object is in neither bucket. Another program's object is copied whatever its size, and those that are absent are counted in the report and the output.
 
-**Cost.** A move first lists the standby, at one request for each 1,000 objects. Writes go on meanwhile.
+**Cost.** A move first lists the standby, at one request for each 1,000 objects. Writes go on meanwhile. In seed 86 of `TestStandbys` that took a promotion past its 15 s, so one that has just listed for a leap does not list again, and it tries the store while it catches up.
 
 **Test.** `TestTheStandbyWaitsForAnAdoptedOriginalThatIsAway`, `TestAFileOfTheDatabaseIsNeverForgivenItsObject`, `TestAMoveCopiesAgainWhatTheStandbyHasLost`, `TestAMoveStopsNothingIfNeitherBucketHasALiveObject` and `TestAnotherProgramsObjectIsCopiedOnceItIsThereWhateverItsSize`.

@@ -22,6 +22,9 @@ import (
 func (r *Restore) readLaterOrders(ctx context.Context) error {
 	p, after := &r.past, r.Source.Index
 	p.orders = ordersAfter(p.latest, after)
+	if r.Promoted { // A standby may have any few of the later receipts, such as a delete's without that of its undo.
+		return nil
+	}
 	if r.Archived && r.Source.Epoch == r.Ended.Epoch && archive.RemembersAfter(p.latest, after) && !slices.ContainsFunc(p.orders, isHashed) {
 		return nil
 	}
