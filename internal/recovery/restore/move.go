@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery/past"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
@@ -24,6 +25,10 @@ func (r *Restore) forgetOldBucket(ctx context.Context) error {
 	if !r.past.source.Jobs().MayKnowOriginals() {
 		return nil
 	}
+	r.source.RememberKept()
+	if !r.knowsEveryHeldFile() {
+		return nil
+	}
 	var carried []string
 	for object, err := range bucket.Objects(ctx, r.cfg.Store, bucket.CarriedPrefix) {
 		if err != nil {
@@ -31,8 +36,19 @@ func (r *Restore) forgetOldBucket(ctx context.Context) error {
 		}
 		carried = append(carried, object.Key)
 	}
-	r.source.SettleMove(carried, r.past.latest)
+	r.source.BuryCarried(carried)
 	return nil
+}
+
+// knowsEveryHeldFile is false if a backup may be of a later state or of another history, whose files the source cannot name.
+func (r *Restore) knowsEveryHeldFile() bool {
+	latest := r.past.latest
+	for hold := range latest.Jobs().Holds(jobs.Clock(latest.Clock())) {
+		if hold.Lost {
+			return false
+		}
+	}
+	return r.Source.Index == r.Ended.Index
 }
 
 // lastMove returns the one by which the cluster came into this bucket, or nil if that was before the source.

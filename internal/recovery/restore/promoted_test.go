@@ -148,3 +148,21 @@ func TestTheVouchOfAPromotionEndsNoOlderDoubt(t *testing.T) {
 		t.Errorf("only the first hour lacks points, and it advises %v", plan.InDoubt())
 	}
 }
+
+// The later backup has the file, and both the source and the last state lack it.
+func TestGoingBackPastAMoveAtLevel7CondemnsNoCarriedOriginalOfALaterBackup(t *testing.T) {
+	r := newRuinAt(t, level.Seven)
+	other, _ := r.adopt(t, "other")
+	r.Commit(nil, []model.File{other})
+	r.checkpoint(t)
+	before := r.backUp(t)
+	held, _ := r.adopt(t, "first")
+	carried := bucket.CarriedKey(held.Key)
+	must(r.store.Create(t.Context(), carried, []byte("rows")))
+	r.hold(t, "later")
+	r.Commit(nil, []model.File{held})
+	r = r.promote(t).restore(t, from(before))
+	if dead, _ := r.State.View().Jobs().DeadKeys(); slices.Contains(slices.Collect(dead), carried) {
+		t.Error("it is condemned")
+	}
+}
