@@ -18,6 +18,8 @@ const (
 	depositTime = 100 * time.Millisecond
 	// One that has waited for lackTime lacks memory.
 	lackTime = 50 * time.Millisecond
+	// strideBytes is the charge for a piece of text. A body that gains less, such as a byte now and then, does not advance.
+	strideBytes = pieceBytes * (bufferedPerByte + parsedPerByte)
 )
 
 var errBufferFull = model.Refuse(model.Overloaded, "this writer's buffer of unsaved points is full")
@@ -28,6 +30,9 @@ type account struct {
 	mu   sync.Mutex
 	held model.Reservation
 	used int64
+	// gained is what it has been charged since advanced, when that last came to strideBytes.
+	gained   int64
+	advanced time.Time
 	// size is the most that one write should plan to use.
 	size int64
 	// expiry ends the deposit.
@@ -62,7 +67,17 @@ func (a *account) charge(bytes int64) error {
 		return errBufferFull
 	}
 	a.used += bytes
+	if a.gained += max(bytes, 0); a.gained >= strideBytes {
+		a.gained, a.advanced = 0, time.Now()
+	}
 	return nil
+}
+
+// hoards reports whether it uses over so many bytes, and has stopped advancing.
+func (a *account) hoards(bytes int64) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.used > bytes && time.Since(a.advanced) >= straggleTime
 }
 
 func (a *account) inUse() int64 {

@@ -10,7 +10,7 @@ import (
 // A body straggles once it has been arriving for straggleTime.
 const straggleTime = 500 * time.Millisecond
 
-var errStraggled = errors.New("nothing was written: this sender has many bodies that arrive slowly, and another needed their memory")
+var errStraggled = errors.New("nothing was written: this sender has bodies that arrive slowly, and another needed their memory")
 
 // stragglers knows the bodies that are still arriving. Each holds memory for as long as its link stalls, and the room does not
 // count it. They may have all that is idle. But once a write lacks memory, they get half: a writer could otherwise
@@ -45,7 +45,7 @@ func (s *stragglers) watch(from sender, held *account, cut func()) (arrived func
 }
 
 // makeWay cuts stragglers until the rest hold at most so many bytes. It takes the youngest of whichever other sender holds the most.
-// Each sender keeps its oldest, so a slow link always gets on.
+// Each sender keeps its oldest, so that a slow link gets on, unless that one has stalled with over a quarter of those bytes.
 func (s *stragglers) makeWay(needy sender, most int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -57,10 +57,11 @@ func (s *stragglers) makeWay(needy sender, most int64) {
 			bodies[a.from], bytes[a.from], total = append(bodies[a.from], a), bytes[a.from]+used, total+used
 		}
 	}
+	mayLose := func(own []*arrival) bool { return len(own) > 1 || len(own) == 1 && own[0].held.hoards(most/4) }
 	for total > most {
 		heaviest := needy
 		for from := range bodies {
-			if from != needy && len(bodies[from]) > 1 && (heaviest == needy || bytes[from] > bytes[heaviest]) {
+			if from != needy && mayLose(bodies[from]) && (heaviest == needy || bytes[from] > bytes[heaviest]) {
 				heaviest = from
 			}
 		}
