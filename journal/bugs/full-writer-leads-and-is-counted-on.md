@@ -9,6 +9,6 @@
 **Fix.** `Report.TakesPoints` says whether a writer can take points. `/readyz` goes by it, and so do `safe to stop`, `failureTolerance` and `criticalZones`: if all the voters together can save points, the rest must be able to as well. A full leader gives way, and a full writer ranks last, while a majority has room.
 If no majority has room, nothing changes. A first draft barred every full writer, which would have kept the lead on one with no bucket just when retention is the only cure.
 
-**Left.** A reader's `status` is not told which writers are full.
+**A twin.** A reader was not told which writers are full, so its `status` lacked their `memory_short`. The feed's reports now say so (`TestAReaderIsToldWhichWritersAreFull`). It takes `safe to stop` from a writer.
 
 **Tests.** `TestALeaderWhoseMemoryIsFullGivesWayOnlyIfAMajorityHasRoom`, and new rows of `TestStatusVouchesOnlyForWritersThatWouldGoOnSaving` and `TestAWriterIsUnreadyOnlyForAFaultThatAPeerLacks`.

@@ -79,3 +79,14 @@ func TestAJoinerNeverGoesBackToAnOlderState(t *testing.T) {
 		t.Errorf("it has gone from index %d to %d", reached, c.Replica.Position().Index)
 	}
 }
+
+func TestAReaderIsToldWhichWritersAreFull(t *testing.T) {
+	world, now, writer := &loads{}, time.Unix(0, 0), roster.Member{ID: 7, Name: "writer", Role: model.Writer}
+	c := learner.New(learner.Config{Self: roster.Member{ID: 9, Name: "reader", Role: model.Reader}, Replica: replica.New(), World: world, Logger: slog.New(slog.DiscardHandler)}, now)
+	c.Introduce(writer)
+	c.Dialed(writer.ID, world)
+	c.Receive(world, &peerpb.News{Seq: world.seq, Writers: []*peerpb.Report{peerpb.NewReport(writer.ID, roster.Report{Live: true, Full: true})}})
+	if report := c.Status().Near[writer.ID]; !report.Live || !report.Full {
+		t.Errorf("it knows %+v", report)
+	}
+}

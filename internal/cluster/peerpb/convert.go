@@ -64,7 +64,7 @@ func NewReport(id uint64, r roster.Report) *Report {
 	if r.Health != (roster.Health{}) {
 		report.Health = NewHealth(r.Health)
 	}
-	report.Settings, report.Condition = r.Settings.Proto(), NewCondition(r.Condition)
+	report.Settings, report.Condition, report.Full = r.Settings.Proto(), NewCondition(r.Condition), r.Full
 	return report
 }
 
@@ -73,7 +73,7 @@ func (r *Report) Model() roster.Report {
 	return roster.Report{
 		Live: r.GetLive(), Silence: time.Duration(r.GetSilence()), Applied: r.GetApplied(),
 		Staleness: time.Duration(r.GetStaleness()), Health: r.GetHealth().Model(), Build: r.GetBuild().Model(),
-		Settings: roster.SettingsFromProto(r.GetSettings()), Condition: r.GetCondition().Model(), Zone: r.GetZone(),
+		Settings: roster.SettingsFromProto(r.GetSettings()), Condition: r.GetCondition().Model(), Zone: r.GetZone(), Full: r.GetFull(),
 	}
 }
 

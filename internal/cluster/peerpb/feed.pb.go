@@ -668,17 +668,19 @@ func (x *News) GetLackingBucket() uint32 {
 
 // Report is a roster.Report.
 type Report struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Live          bool                   `protobuf:"varint,2,opt,name=live,proto3" json:"live,omitempty"`
-	Silence       int64                  `protobuf:"varint,3,opt,name=silence,proto3" json:"silence,omitempty"`
-	Applied       uint64                 `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
-	Staleness     int64                  `protobuf:"varint,5,opt,name=staleness,proto3" json:"staleness,omitempty"`
-	Health        *Health                `protobuf:"bytes,6,opt,name=health,proto3" json:"health,omitempty"`
-	Build         *Build                 `protobuf:"bytes,7,opt,name=build,proto3" json:"build,omitempty"`
-	Settings      *logpb.Settings        `protobuf:"bytes,10,opt,name=settings,proto3" json:"settings,omitempty"`
-	Condition     *Condition             `protobuf:"bytes,11,opt,name=condition,proto3" json:"condition,omitempty"`
-	Zone          string                 `protobuf:"bytes,12,opt,name=zone,proto3" json:"zone,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Live      bool                   `protobuf:"varint,2,opt,name=live,proto3" json:"live,omitempty"`
+	Silence   int64                  `protobuf:"varint,3,opt,name=silence,proto3" json:"silence,omitempty"`
+	Applied   uint64                 `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
+	Staleness int64                  `protobuf:"varint,5,opt,name=staleness,proto3" json:"staleness,omitempty"`
+	Health    *Health                `protobuf:"bytes,6,opt,name=health,proto3" json:"health,omitempty"`
+	Build     *Build                 `protobuf:"bytes,7,opt,name=build,proto3" json:"build,omitempty"`
+	Settings  *logpb.Settings        `protobuf:"bytes,10,opt,name=settings,proto3" json:"settings,omitempty"`
+	Condition *Condition             `protobuf:"bytes,11,opt,name=condition,proto3" json:"condition,omitempty"`
+	Zone      string                 `protobuf:"bytes,12,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The catalog fills a writer's memory.
+	Full          bool `protobuf:"varint,13,opt,name=full,proto3" json:"full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -781,6 +783,13 @@ func (x *Report) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *Report) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
 }
 
 // Attendance is what a writer tells the other writers of the learners that it feeds.
@@ -917,7 +926,7 @@ const file_keelson_peer_v1_feed_proto_rawDesc = "" +
 	"\awriters\x18\a \x03(\v2\x17.keelson.peer.v1.ReportR\awriters\x12%\n" +
 	"\x0ereading_bucket\x18\t \x01(\rR\rreadingBucket\x12%\n" +
 	"\x0elacking_bucket\x18\n" +
-	" \x01(\rR\rlackingBucket\"\xe1\x02\n" +
+	" \x01(\rR\rlackingBucket\"\xf5\x02\n" +
 	"\x06Report\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12\x18\n" +
@@ -929,7 +938,8 @@ const file_keelson_peer_v1_feed_proto_rawDesc = "" +
 	"\bsettings\x18\n" +
 	" \x01(\v2\x18.keelson.log.v1.SettingsR\bsettings\x128\n" +
 	"\tcondition\x18\v \x01(\v2\x1a.keelson.peer.v1.ConditionR\tcondition\x12\x12\n" +
-	"\x04zone\x18\f \x01(\tR\x04zone\"\xdb\x01\n" +
+	"\x04zone\x18\f \x01(\tR\x04zone\x12\x12\n" +
+	"\x04full\x18\r \x01(\bR\x04full\"\xdb\x01\n" +
 	"\n" +
 	"Attendance\x121\n" +
 	"\areports\x18\x01 \x03(\v2\x17.keelson.peer.v1.ReportR\areports\x120\n" +

@@ -75,9 +75,9 @@ type Report struct {
 	Faults  Faults
 	// EpochInDoubt is set while it cannot tell that no restore has ended the cluster.
 	EpochInDoubt bool
-	// Full is set while the catalog fills its memory. Only the other writers are told.
+	// Full is set while the catalog fills its memory.
 	Full bool
-	// Intake too is told only to the other writers.
+	// Intake is told only to the other writers.
 	Intake Intake
 }
 
