@@ -51,12 +51,7 @@ func TestAStaleLeaderTouchesNothingLiveOnSeaweedFS(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
 	seaweed := buckettest.SeaweedFS(t)
-	under := func(prefix string) *local.Store {
-		return &local.Store{
-			URL: seaweed.Endpoint, Name: strings.TrimPrefix(seaweed.URL, "s3://"), Prefix: prefix,
-			AccessKey: seaweed.Credentials.AccessKeyID, SecretKey: seaweed.Credentials.SecretAccessKey, Region: "us-east-1",
-		}
-	}
+	under := func(prefix string) *local.Store { return storeAt(seaweed, prefix) }
 	for i, s := range steps {
 		t.Run(s.name, func(t *testing.T) { freezeLeaderAndBackfill(t, under(fmt.Sprint("cluster-", i)), s) })
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/fault"
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
@@ -91,6 +93,25 @@ func TestAQueryFindsTheRowsBeyondAFooterThatAnEarlierReleaseBelieved(t *testing.
 	o.check(holdsExactly(o.ctx(), o.client(), "wind", time.Second, slices.Concat(sound, rest)))
 }
 
+func TestAWrongFooterHidesNoRowBeforeTheFinish(t *testing.T) {
+	o := startAtLevel(t, level.Five)
+	o.adoptWithWrongFooter()
+	o.convertWriter()
+	count := func(from time.Time) string {
+		_, answer, err := o.get(o.ctx(), o.leader().URL()+"/query?q="+url.QueryEscape(fmt.Sprint("SELECT count(power) FROM wind WHERE time >= ", from.UnixNano())))
+		o.check(err)
+		return answer
+	}
+	if sound := count(hoursAgo(5).Add(58 * time.Second)); !strings.Contains(sound, "values") && !strings.Contains(sound, "error") {
+		t.Fatalf("the rows within the footer's bounds give %s", sound)
+	}
+	var wrong error
+	if answer := count(hoursAgo(5).Add(59 * time.Second)); !strings.Contains(answer, "values") && !strings.Contains(answer, "error") {
+		wrong = fmt.Errorf("the last second has no rows: %s", answer)
+	}
+	known.Bug(t, wrong, "has no rows")
+}
+
 func TestAnUndoBringsBackNoWrongFooterAfterTheFinish(t *testing.T) {
 	o := startAtLevel(t, level.Five)
 	o.adoptWithWrongFooter()
@@ -167,6 +188,48 @@ func TestTheFinishFindsTheRollupOfACopyThatAnEarlierReleaseLetExpire(t *testing.
 		}
 	}
 	known.Bug(t, wrong, "halves", "want {count:")
+}
+
+func TestTheFinishFindsATableThatTwoCopiesDoubled(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	b := buildsFrom(t, localtest.Releases()[level.Five-level.One])
+	c, proxy := startBehindProxy(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 1})
+	o, points, backup := withOldData{c, b}, readings(hoursAgo(5), 30), filepath.Join(t.TempDir(), "old.backup")
+	o.write("wind", points)
+	o.old("policy", "rollup", "wind", "--into", "wind_1h", "--window", "1h")
+	o.awaitExactly("wind_1h", time.Hour, points)
+	o.old("backup", backup)
+
+	var caught string
+	hold := proxy.Inject(fault.BucketFault{Effect: fault.Hold, Match: func(r fault.Request) bool {
+		if caught == "" && r.Method == http.MethodPut && strings.Contains(r.Key, "twice/") {
+			caught = r.Key
+		}
+		return caught != "" && r.Key == caught
+	}})
+	defer hold.Lift()
+	first, argv := make(chan outcome, 1), []string{b.released, "backups", "copy", backup, "wind_1h", "--into", "twice", "--url", o.leader().URL()}
+	go func() { first <- run(t, o.Environ(), argv...) }()
+	select {
+	case <-hold.Hit:
+	case ended := <-first:
+		t.Fatalf("the first copy was not held: %+v", ended)
+	}
+	second := run(t, o.Environ(), argv...)
+	hold.Lift()
+	(<-first).expect(t, 0)
+	second.expect(t, 0)
+
+	o.convertWriter()
+	o.keelson("policy", "window", "twice", "1h")
+	var wrong error
+	if o.finish().is(0) == nil {
+		if err := holdsExactly(o.ctx(), o.client(), "twice", time.Hour, points); errors.As(err, new(wrongAnswer)) {
+			wrong = err
+		}
+	}
+	known.Bug(t, wrong, "got {count:60")
 }
 
 // unsealed counts the files of some tables that have no checksum of their footer.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -56,26 +57,35 @@ func TestALateCopyOfADeadLeadersUploadIsRefusedAfterTheSweep(t *testing.T) {
 	})
 }
 
-func TestALateDeleteRemovesNoSealThatALateCopyNeeds(t *testing.T) {
-	scenario(t, func(c *cluster) {
-		c.dueWindow()
-		upload, deletes := make(chan func() error, 1), make(chan func() error, 1000)
-		old := c.elect(holdFirstUpload(upload), on("delete", func(ctx context.Context, call func() error) error {
-			deletes <- call
-			return hang(ctx, call)
-		}))
-		c.await("sums", 3)
-		key := c.files("sums")[0].Key
-		c.write("raw", point(-10*time.Minute, "c", 4))
-		c.until("a delete is on its way", 5*time.Minute, func() bool { return len(deletes) > 0 })
-		old.stop()
-		c.elect()
-		c.until("its rows have left the bucket", 5*time.Minute, func() bool { return c.size(key) <= 0 })
+// uploadAfterLateDelete lets an old term's DELETE arrive once its object has gone, and returns the answer to its upload after that.
+func (c *cluster) uploadAfterLateDelete() error {
+	c.dueWindow()
+	upload, deletes := make(chan func() error, 1), make(chan func() error, 1000)
+	old := c.elect(holdFirstUpload(upload), on("delete", func(ctx context.Context, call func() error) error {
+		deletes <- call
+		return hang(ctx, call)
+	}))
+	c.await("sums", 3)
+	key := c.files("sums")[0].Key
+	c.write("raw", point(-10*time.Minute, "c", 4))
+	c.until("a delete is on its way", 5*time.Minute, func() bool { return len(deletes) > 0 })
+	old.stop()
+	c.elect()
+	c.until("its rows have left the bucket", 5*time.Minute, func() bool { return c.size(key) <= 0 })
 
-		for len(deletes) > 0 {
-			c.check((<-deletes)())
-		}
-		c.all412("the old term's upload", []error{(<-upload)()})
+	for len(deletes) > 0 {
+		c.check((<-deletes)())
+	}
+	return (<-upload)()
+}
+
+func TestALateDeleteRemovesNoSealThatALateCopyNeeds(t *testing.T) {
+	scenario(t, func(c *cluster) { c.all412("the old term's upload", []error{c.uploadAfterLateDelete()}) })
+}
+
+func TestALateDeleteRemovesNoSealAtLevelSix(t *testing.T) {
+	scenarioAt(t, level.Six, func(c *cluster) {
+		known.Bug(c.t, unless(c.uploadAfterLateDelete() != nil, "the old term's upload is stored"), "is stored")
 	})
 }
 

@@ -8,6 +8,6 @@
 
 **Cost.** An unfinished cluster cannot vouch for such a mean. A spared rollup is not whole there until a vouch.
 
-**What is left.** A wrong footer hides rows until the finish, since only a read of the whole file shows it, and level 6 has no place for the finding. A table that two copies doubled stays so, since nothing tells a doubled window from a busy one.
+**What is left.** A wrong footer hides rows until the finish, since only a read of the whole file shows it, and level 6 has no place for the finding. A table that two copies doubled stays so, since nothing tells a doubled window from a busy one. `TestAWrongFooterHidesNoRowBeforeTheFinish` and `TestTheFinishFindsATableThatTwoCopiesDoubled` are expected to fail.
 
 **Test.** `TestAnOldMeanIsRefusedUntilTheVouchThatTheFinishPrints` and `TestTheRaiseToEightDoubtsTheWindowsThatAnOldDeleteSpared`.
