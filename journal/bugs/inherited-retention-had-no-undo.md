@@ -14,4 +14,6 @@
 
 **A twin.** The next tester (a model) cleared an exempting pattern, so that a new table fell to a shorter one (`undo-of-a-cleared-exemption-loses-rows`). The undo now reaches each table that would have matched it.
 
-**Test.** `TestTheUndoOfAClearedPatternReachesTheTablesThatHaveFallenToAShorterOne`, `TestAnInheritedRetentionOnlyHidesRowsForAnUndoWindow`, `TestTheUndoOfAPatternsRetentionReachesItsHeirs`.
+**A gap.** That tester also showed that an outage uses up the table's time, which is destructive time, while the pattern's order can still be undone (`outage-ends-the-window-of-a-patterns-table`). The table now also keeps its rows until that order is final.
+
+**Test.** `TestAnOutageLeavesAnHeirItsRowsWhileThePatternCanBeUndone`, `TestTheUndoOfAClearedPatternReachesTheTablesThatHaveFallenToAShorterOne`, `TestAnInheritedRetentionOnlyHidesRowsForAnUndoWindow`, `TestTheUndoOfAPatternsRetentionReachesItsHeirs`.

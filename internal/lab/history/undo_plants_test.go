@@ -52,7 +52,7 @@ var undoPlants = []struct {
 		edit{"state/tables/shields.go", "r.Details) && !v.asReleased()", "r.Details) && false"}},
 	{"retention takes a part of a cleared rollup's window", `seed \d+: `, byMeetings,
 		edit{"state/tables/veil.go", "v.clearingOf(r) != nil && !v.asReleased()", "false"}},
-	{"the undo of a drop forgets an undone delete", `seed \d+: `, byMeetings,
+	{"the undo of a drop forgets an undone delete", `does not count`, []string{"-run", "^TestUndosThatMustBeDone$", "."},
 		edit{"state/tables/revert.go", "Switched > record.Index && !s.asReleased()", "Switched > record.Index && false"}},
 	{"an undo is judged without the rollup that it brings back", `seed \d+: `, byMeetings,
 		edit{"state/tables/revoke_check.go", "slices.Contains(undone, drop.Index) && !v.asReleased()", "false"}},

@@ -41,6 +41,21 @@ func (v *View) heirsOf(change *logpb.Revocable) (heirs []Undoing) {
 	return heirs
 }
 
+// awaitsPattern reports whether the undo of such an order could reach a table. An outage uses up HidesUntil, and not an order's window.
+func (v *View) awaitsPattern(t *Table) bool {
+	own := t.Retention
+	if own.InheritedFrom == "" || len(v.revocables) == 0 || v.revocables[0].Index > own.Index {
+		return false
+	}
+	isEarlier := func(index uint64) bool { return index < own.Index }
+	for length := len(own.InheritedFrom) - len(Wildcard); length <= len(t.Name); length++ {
+		if slices.ContainsFunc(v.Table(t.Name[:length]+Wildcard).guards, isEarlier) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(v.Table(own.InheritedFrom).guards, isEarlier)
+}
+
 func (s *State) revertHeirs(change *logpb.Revocable, env jobs.Env) {
 	var lifted []string
 	for _, heir := range s.heirsOf(change) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -421,4 +422,14 @@ func TestNoSettingOfARollupMakesADropFinal(t *testing.T) {
 	p.must(p.undo(above))
 	p.must(p.undo(drop, wrong, p.mistake(setting("raw", rollingInto("minutes", time.Minute)))))
 	p.equal("the deletes that hide the old window", len(p.files("minutes", window)[0].PendingDeletes), 0)
+}
+
+func TestTheDropOfAClearedRollupIsUndoneWithItsNewSetting(t *testing.T) {
+	p, window := rolledUp(t)
+	p.must(p.order(clearing("raw", "minutes")))
+	drop, again := p.mistake(p.dropOf("minutes")), p.mistake(setting("raw", rollingInto("minutes", time.Minute)))
+	p.land("minutes")
+	p.must(p.retain("raw", day))
+	p.veil("raw", window)
+	known.Bug(t, p.undo(drop, again), "is the only record")
 }

@@ -240,3 +240,13 @@ func TestTheUndoOfAClearedPatternReachesTheTablesThatHaveFallenToAShorterOne(t *
 	p.must(p.undo(cleared))
 	p.equal("the tables", p.chainOf("safe_north")+", "+p.chainOf("sun"), "safe_north keeps 24h0m0s, sun keeps 1h0m0s")
 }
+
+func TestAnOutageLeavesAnHeirItsRowsWhileThePatternCanBeUndone(t *testing.T) {
+	p, slip, rows := slippedPattern(t, 0)
+	p.Now = p.Now.Add(2 * time.Hour)
+	p.Pass(0)
+	p.must(p.order(&logpb.Order{Action: &logpb.Order_ConfirmClock{ConfirmClock: p.Now.UnixNano()}}))
+	p.equal("the files that may go", p.expirable("solar"), 0)
+	p.must(p.undo(slip))
+	p.equal("the rows are veiled", p.jobs().Table("solar").Veils(rows), false)
+}

@@ -308,7 +308,7 @@ func (s *State) finalizeStanding(order *logpb.Order, env jobs.Env) {
 		return
 	}
 	var last uint64
-	if standing := s.Table(order.Table).Retention; onlyHides(standing, env.Clock.Now) {
+	if standing := s.Table(order.Table).Retention; onlyHides(standing, env.Clock.Now) || s.awaitsPattern(s.Table(order.Table)) {
 		standing = proto.CloneOf(standing)
 		standing.InheritedFrom, standing.HidesUntil, last = "", 0, standing.Index
 		s.edit(order.Table).Retention = standing

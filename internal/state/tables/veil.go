@@ -75,7 +75,7 @@ func onlyHides(retention *logpb.Policy, now int64) bool {
 
 // Keep returns the longest of a table's retention, which must be set, and of those that an undo could bring back.
 func (v *View) Keep(t *Table, now int64) int64 {
-	if onlyHides(t.Retention, now) {
+	if onlyHides(t.Retention, now) || v.awaitsPattern(t) {
 		return forever
 	}
 	keep := t.Retention.Keep
