@@ -38,6 +38,8 @@ func (o *watchedObjects) GetRange(ctx context.Context, key string, offset, lengt
 	o.step.allow(timeFor(o.read.Load() + min(length, 1<<32)))
 	o.step.requests.Add(1)
 	defer o.step.requests.Add(-1)
+	o.step.reads.Add(1)
+	defer o.step.reads.Add(-1)
 	runtime := o.step.progress.runtime
 	var repeating *step
 	for failures := 0; ; failures++ {

@@ -135,6 +135,25 @@ func TestAnUploadThatWasLostAndThenDeniedIsStillSealed(t *testing.T) {
 	}
 }
 
+// The read's copies are lost with it, and the bucket then serves every writer again.
+func TestAJobWhoseReadIsLostIsBegunAgainOnceItsLeaderHasMatchedATrial(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.dueWindow()
+		began := time.Now()
+		lossy := on("range data", func(ctx context.Context, call func() error) error {
+			if time.Since(began) < stallAfter {
+				return hang(ctx, call)
+			}
+			return call()
+		})
+		w, _ := c.newWriters(lossy, spared, spared)
+		if took := c.until("the rollup", 5*time.Minute, func() bool { return aRollup.done(c) }); took > 5*time.Second {
+			t.Errorf("it landed after %v", took)
+		}
+		c.equal("moves", w.moved(), 0)
+	})
+}
+
 // A fault that comes after a write's condition spares every write that cannot land.
 var faultsOfStoring = map[string]option{"fail": on("create data", failWith(errLost)), "hang": on("create data", hang)}
 

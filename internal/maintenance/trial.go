@@ -44,6 +44,8 @@ const (
 	// A shorter silence is more likely a slow store, which the check would burden.
 	aSilentUpload = "silent upload"
 	longSilence   = 3 * stallAfter
+	// A store on which a whole trial takes less than promptTrial is not merely slow to answer a read that has stalled.
+	promptTrial = stallAfter / 5
 )
 
 // undone is work that the leader may be failing at. Those above have no job.
@@ -250,7 +252,10 @@ func (w *Runner) Match(ctx context.Context, pass lead.Pass) (matched bool, err e
 		return ctx.Err() != nil, onlyUnfit(err)
 	}
 	if job := all[i].job; job != nil && stalledFirst(view, job) { // The executor answers, so a call that is still silent is lost.
-		leading.abandonCalls(0, func(s *step) bool { return bytes.Equal(s.job.Id, job.Id) && s.requests.Load() == 0 })
+		prompt := pass.Took < promptTrial // So does the store, so a read that is still silent is lost too.
+		leading.abandonCalls(0, func(s *step) bool {
+			return bytes.Equal(s.job.Id, job.Id) && (s.requests.Load() == 0 || prompt && s.requests.Load() == s.reads.Load())
+		})
 	}
 	return true, nil
 }
