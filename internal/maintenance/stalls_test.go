@@ -135,13 +135,17 @@ func TestAnUploadThatWasLostAndThenDeniedIsStillSealed(t *testing.T) {
 	}
 }
 
-// The read's copies are lost with it, and the bucket then serves every writer again.
+// Every copy of the first job's read is lost with it, while the bucket serves the trial between two of them.
 func TestAJobWhoseReadIsLostIsBegunAgainOnceItsLeaderHasMatchedATrial(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		c.dueWindow()
+		const trialEnds = 2200 * time.Millisecond
 		began := time.Now()
 		lossy := on("range data", func(ctx context.Context, call func() error) error {
-			if time.Since(began) < stallAfter {
+			first := slices.ContainsFunc(c.view().Jobs().Open(), func(job *logpb.Job) bool {
+				return job.Kind == jobs.Rollup && job.At < began.Add(stallAfter).UnixNano()
+			})
+			if since := time.Since(began); first && (since < stallAfter || since > trialEnds) {
 				return hang(ctx, call)
 			}
 			return call()
