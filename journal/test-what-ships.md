@@ -14,7 +14,6 @@ Each seed now draws an undo window, three tiers and a standby, from a random str
 - The storm alone seldom lets one leader close a top window. So half of the seeds with tiers first close two in peace, with slow uploads and a late point.
 
 With the fix of the top tier's sums taken out, seed 32 finds that bug. It is now one of the plants that every long run must catch.
-No seed has found a new bug in the product.
 
 **Wrong guesses.** I expected a mirror to pass over the files of the bulk table, which had no objects. It does so only outside the cluster's folder, so those files now get objects while there is a standby.
 I first kept the standby through the timed phases. Once every commit waited for the archive beside one, seed 239 got no answer for 30 s: a bare majority on a bucket of a second a call had to land a checkpoint first, since its logs of two entries no longer reached the archive. The promises allow that, so the standby has a storm of its own after those phases.
@@ -42,3 +41,9 @@ That one now aims at its cause: three requests in ten that are refused in spells
 
 A script that is late in one seed of a hundred was played in 27, and had to pass in all. It now plays 200, and fails at a count that chance gives once in 10,000 runs.
 The four older tests of a share of seeds use the same bound, which is about half of what they allowed.
+
+## What the new histories showed
+
+Seed 91 found [a lost read that held a rollup](bugs/lost-read-holds-a-rollup.md).
+Seed 24 of the restores showed a wrong check. A restore had fenced the archive and then failed, and the check demanded of the second attempt the entries that the fenced writers had saved since.
+None of those had been confirmed, and the restore did not claim every commit. The check now demands what was saved before the fence, and all that was confirmed after it.

@@ -49,6 +49,8 @@ type history struct {
 	// patience is that of the latest restore, and fenced is set once one has ended the chain.
 	patience time.Duration
 	fenced   bool
+	// savedAtFence is the last entry that was saved by then.
+	savedAtFence uint64
 	// closedAt is where its state ends, if it has needed no watch.
 	closedAt uint64
 	// confirmed is the last entry that a client has been told is saved.

@@ -93,6 +93,9 @@ func (c *Cluster) noteOperatorsPut(key string) {
 	if !h.fenced && c.now-h.archivedAt < h.patience {
 		c.violate(Restored, "a restore that watched for %v fenced an archive that had grown %v before", h.patience, c.now-h.archivedAt)
 	}
+	if !h.fenced {
+		h.savedAtFence = h.last()
+	}
 	h.fenced, c.unchecked = true, true
 	c.note("operator", "the archive is fenced")
 }

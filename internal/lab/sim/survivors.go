@@ -48,12 +48,16 @@ type survival struct {
 func (c *Cluster) survival() survival {
 	h := &c.history
 	s := survival{held: map[string]uint64{}, confirmed: h.confirmed}
+	last := h.last()
+	if h.fenced { // An earlier attempt has ended the epoch. What was saved since is owed only if it was confirmed.
+		last = min(last, max(h.savedAtFence, h.confirmed))
+	}
 	for _, n := range c.Nodes {
 		if n.disk.rolledBack {
 			s.confirmed = 0
 		}
 		id := n.storedID()
-		for index := h.last(); index > h.archived.Last.Index && id != 0 && !n.disk.struck && s.held[n.Name] == 0; index-- {
+		for index := last; index > h.archived.Last.Index && id != 0 && !n.disk.struck && s.held[n.Name] == 0; index-- {
 			if slices.Contains(h.holders[h.entries[index-1].view.Position()], id) {
 				s.held[n.Name] = index
 			}
