@@ -121,7 +121,9 @@ func TestAMoveUnderLoadLosesNoConfirmedPoint(t *testing.T) {
 	for _, writer := range c.Nodes(model.Writer) {
 		c.awaitPage(writer.URL()+"/readyz", http.StatusServiceUnavailable, "a promotion has ended this cluster, which goes on in "+standby.Store.Location())
 	}
-	c.try("policy", "retention", "wind", "36500d", "--timeout", "2s", "--yes").expect(t, 1, "a promotion has ended this cluster")
+	c.eventually("a refusal says so too", func(context.Context) error { // That order reads nothing first, which would need a leader.
+		return c.try("standby", "remove", local.StandbyName, "--yes", "--timeout", "2s", "--url", c.Nodes(model.Writer)[0].URL()).is(1, "a promotion has ended this cluster")
+	})
 
 	north.check(north.WaitReady(north.ctx()))
 	for i := range senders {
