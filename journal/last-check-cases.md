@@ -7,7 +7,7 @@ Of those cases, 22 were ports in place of their originals, and one was a port be
 
 ## Known issues
 
-These fail as they are written, and each has a row in [the known issues](../docs/known-issues.md#limits). They did not run again.
+These fail as they are written, and each has a row in [the known issues](../docs/known-issues.md). They did not run again.
 
 | Case | Result |
 |---|---|

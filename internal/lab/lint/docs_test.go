@@ -52,7 +52,7 @@ func TestTheTableOfFormatsIsCurrent(t *testing.T) {
 }
 
 // listsOfIssues holds the pages of the open bugs and limits, of those that only old data meets, and of missed aims.
-var listsOfIssues = []string{"docs/known-issues.md", "docs/operating/upgrade.md", "docs/performance.md"}
+var listsOfIssues = []string{"README.md", "docs/known-issues.md", "docs/operating/upgrade.md", "docs/performance.md"}
 
 func TestTheKnownIssuesNameEachTestThatIsExpectedToFail(t *testing.T) {
 	var issues string
