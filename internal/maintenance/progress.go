@@ -73,7 +73,7 @@ type step struct {
 	what string
 	// abandon, if set, ends an attempt that has no timely end of its own.
 	abandon func()
-	// requests counts those of a call to the executor that are with the bucket, and reads those among them that are reads.
+	// requests counts those of a call to the executor that are with the bucket, and reads those among them that are reads with no answer yet.
 	requests, reads atomic.Int64
 
 	// moved, if set, counts the bytes that have left, and seen is its last result. Each rise is a sign of life.

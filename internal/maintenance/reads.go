@@ -38,12 +38,10 @@ func (o *watchedObjects) GetRange(ctx context.Context, key string, offset, lengt
 	o.step.allow(timeFor(o.read.Load() + min(length, 1<<32)))
 	o.step.requests.Add(1)
 	defer o.step.requests.Add(-1)
-	o.step.reads.Add(1)
-	defer o.step.reads.Add(-1)
 	runtime := o.step.progress.runtime
 	var repeating *step
 	for failures := 0; ; failures++ {
-		data, err := o.bucket.GetRange(ctx, key, offset, length)
+		data, err := o.attempt(ctx, failures == 0, key, offset, length)
 		if err == nil {
 			o.read.Add(int64(len(data)))
 			o.answered.Store(new(runtime.Now()))
@@ -63,6 +61,15 @@ func (o *watchedObjects) GetRange(ctx context.Context, key string, offset, lengt
 		repeating.fail(err)
 		_ = runtime.Sleep(ctx, fence.RetryPause(failures)) // The next read sees ctx end.
 	}
+}
+
+// attempt counts only a first one among the silent reads. A read that has failed is the bucket's fault, and not lost.
+func (o *watchedObjects) attempt(ctx context.Context, first bool, key string, offset, length int64) ([]byte, error) {
+	if first {
+		o.step.reads.Add(1)
+		defer o.step.reads.Add(-1)
+	}
+	return o.bucket.GetRange(ctx, key, offset, length)
 }
 
 // worthWaiting reports whether a read has succeeded lately enough. A call waits the longer, the more it has to lose.

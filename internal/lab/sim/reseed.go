@@ -21,15 +21,18 @@ const (
 var declaredTest = regexp.MustCompile(`(?m)^func (Test\w+)\(`)
 
 // Reseed plays every test in some files of the running package again in other seeds, so that none passes by luck.
-func Reseed(t *testing.T, files ...string) {
+// It leaves out, by shift, the subtests that show an open bug there. The caller must play those by [PlayShifted].
+func Reseed(t *testing.T, marked map[uint64]string, files ...string) {
 	need.Long(t)
 	t.Parallel()
-	names := testsIn(t, files)
+	pattern := "^(" + strings.Join(testsIn(t, files), "|") + ")$"
 	for i := range uint64(otherSeeds) {
 		shift := *seedShift + (i+1)*seedStride
 		t.Run(fmt.Sprint("shift ", shift), func(t *testing.T) {
 			t.Parallel()
-			playShifted(t, names, shift)
+			if err := PlayShifted(t, shift, pattern, marked[shift]); err != nil {
+				t.Error(err)
+			}
 		})
 	}
 }
@@ -47,14 +50,14 @@ func testsIn(t *testing.T, files []string) (names []string) {
 	return names
 }
 
-// playShifted runs this program again, with one seed of each test.
-func playShifted(t *testing.T, names []string, shift uint64) {
-	pattern := "^(" + strings.Join(names, "|") + ")$"
-	run := exec.CommandContext(t.Context(), must(os.Executable()), "-test.run", pattern, "-test.v", "-test.short", "-shift", fmt.Sprint(shift))
+// PlayShifted runs this program again, with one seed of each test that matches a pattern, and not the one to skip.
+func PlayShifted(t *testing.T, shift uint64, pattern, skip string) error {
+	run := exec.CommandContext(t.Context(), must(os.Executable()), "-test.run", pattern, "-test.skip", skip, "-test.v", "-test.short", "-shift", fmt.Sprint(shift))
 	run.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400", "GOMEMLIMIT=1500MiB")
 	output, err := run.CombinedOutput()
 	if err != nil {
 		routine := regexp.MustCompile(`(?m)^ *(=== |--- PASS).*\n`)
-		t.Errorf("replay with -short -shift %d:\n%s", shift, routine.ReplaceAll(output, nil))
+		return fmt.Errorf("replay with -short -shift %d:\n%s", shift, routine.ReplaceAll(output, nil))
 	}
+	return nil
 }
