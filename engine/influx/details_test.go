@@ -232,9 +232,9 @@ func TestAnUndoBringsBackTheDetailsThatWereForgotten(t *testing.T) {
 }
 
 // An integral's steps depend on their neighbours, so it is divided only by series.
+// A node's budget follows the heap of the whole process, so this does not run in parallel.
 func TestASmallNodeExportsALongIntegralOfOneSeriesWhosePointsHaveExpired(t *testing.T) {
 	need.Long(t)
-	t.Parallel()
 	const steps = 200_000
 	c := startClusterWith(t, keelson.Config{Role: model.Reader, Memory: 256 << 20})
 	var lines []string

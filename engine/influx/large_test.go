@@ -35,9 +35,9 @@ func TestTheHighestOfALargeFleetIsFound(t *testing.T) {
 	c.answers("SELECT top(kw, turbine, 1) FROM wind", "wind [4000 279999 t69999]")
 }
 
+// A node's budget follows the heap of the whole process, so this does not run in parallel.
 func TestALimitReadsLittleBesideAStrayPoint(t *testing.T) {
 	need.Long(t)
-	t.Parallel()
 	c := startClusterWith(t, keelson.Config{Role: model.Reader, Memory: 256 << 20})
 	const start = 1_600_000_000_000
 	c.write("m v=-1 0", fmt.Sprint("m v=-2 ", start+100*start/1000))

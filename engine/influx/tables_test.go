@@ -338,9 +338,9 @@ func TestAStatementThatFailsAfterSomeJSONWasSentEndsInItsError(t *testing.T) {
 	}
 }
 
+// A node's budget follows the heap of the whole process, so this does not run in parallel.
 func TestStepsOfMorePointsThanFitInMemoryAreAnswered(t *testing.T) {
 	need.Long(t)
-	t.Parallel()
 	c := startClusterWith(t, keelson.Config{Role: model.Reader, Memory: 256 << 20})
 	for day := range 40 {
 		var lines []string

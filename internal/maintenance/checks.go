@@ -13,7 +13,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/lead"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
-	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/internal/storage/transfer"
 )
 
@@ -112,7 +111,7 @@ func (r request) repeat(ctx context.Context, runtime machine.Runtime, wanted int
 		for _, err := range errs {
 			got.count(err)
 		}
-		final := errors.Is(failure, bucket.ErrDenied) || errors.Is(failure, layout.ErrHeadDamaged) || ctx.Err() != nil
+		final := errors.Is(failure, bucket.ErrDenied) || ctx.Err() != nil
 		hopeless := all.count(errs).hopeless() || got.hopeless() || got.failed > mostRuns
 		if failure != nil && (final || hopeless) {
 			return got, failure

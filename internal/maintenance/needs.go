@@ -131,7 +131,7 @@ func (c *checker) readHead(ctx context.Context, _ int) error {
 	view := c.Replica.View()
 	term := view.Position().Term
 	switch head, _, err := layout.ReadHead(ctx, c.once); {
-	case errors.Is(err, bucket.ErrNotFound):
+	case errors.Is(err, bucket.ErrNotFound), errors.Is(err, layout.ErrHeadDamaged): // A leader replaces either.
 		return nil
 	case err != nil:
 		return err

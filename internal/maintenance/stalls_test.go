@@ -604,3 +604,36 @@ func TestADeleteGoesOnWithinTheLongestBackOffAfterCostlyFailures(t *testing.T) {
 		c.equal("it is done", aDelete.done(c), true)
 	})
 }
+
+func TestALeaderThatIsDeniedADamagedHeadGivesWay(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		w, _ := c.newWriters(on("swap "+layout.HeadKey, failWith(errDenied)), spared, spared)
+		c.sleep(time.Second)
+		c.replaceHead([]byte("damaged"))
+		c.dueWindow()
+		c.until("the rollup", 10*time.Second, func() bool { return aRollup.done(c) })
+		c.equal("moves", w.moved(), 1)
+	})
+}
+
+// Each follower's trial seals one key of the job, and the leader takes the 412 at such a key for a match.
+func TestALeaderThatCannotStoreGivesWayThoughFollowersSealEveryKey(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		afterTheCondition := func(n *node) {
+			n.around = func(_ context.Context, op, key string, call func() error) error {
+				if op == "create" && strings.HasPrefix(key, "data") && len(c.present(key)) == 0 {
+					return errLost
+				}
+				return call()
+			}
+		}
+		c.dueWindow()
+		w, _ := c.newWriters(afterTheCondition, spared, spared, spared, spared)
+		time.Sleep(40 * time.Second)
+		var wrong error
+		if w.moved() == 0 && !aRollup.done(c) {
+			wrong = errors.New("it still leads, and no window has landed")
+		}
+		known.Bug(t, wrong, "it still leads")
+	})
+}

@@ -18,3 +18,5 @@ That shows both that the follower can store there and that it can take over. A f
 
 **Tests.** `TestALeaderWhoseUploadsAloneAreNotStoredGivesWay` lands the window in 2.8 s, past a second faulty writer. `TestUploadsThatAreStoredForNoWriterMoveNothing` is unchanged.
 `TestALeaderWhoseUploadsAloneHangAsTheyAreStoredGivesWayInTime` is expected to fail.
+
+**Still open.** The tester of this fix (a model) found that each follower's trial seals one free key. With as many followers as keys none is left, and a store that still judges the condition answers the leader 412, which counts as a match. No fix was tried, for lack of time. `TestALeaderThatCannotStoreGivesWayThoughFollowersSealEveryKey` is expected to fail.

@@ -1,6 +1,8 @@
 package ingest
 
 import (
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -11,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/budget"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 )
 
 // link is the connection of a request whose body comes through a pipe.
@@ -102,4 +105,38 @@ func TestOneLargeBodyGivesWayOnlyIfItHasStalled(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestManySendersWithOneStalledBodyEachShutNobodyOut(t *testing.T) {
+	inFakeTime(t, func(t *testing.T) {
+		n := newFakeNode()
+		n.Budget = budget.New(budget.Config{Heap: 64 << 20})
+		n.Ingest = New(n, n)
+		const senders = 20
+		line := "m f=1 1" + strings.Repeat(" ", 200) + "\n"
+		lines := int(n.Ingest.memory.Size()) / (bufferedPerByte + parsedPerByte) / len(line)
+		text, other := strings.Repeat(line, lines/senders), strings.Repeat(line, lines/2)
+		var stalled sync.WaitGroup
+		for i := range senders {
+			body, client := io.Pipe()
+			stalled.Go(func() {
+				n.Ingest.Handlers()[version2.path].ServeHTTP(link{httptest.NewRecorder(), client}, writeBy(fmt.Sprint("gateway-", i), body, len(text)))
+				_ = body.Close()
+			})
+			stalled.Go(func() {
+				defer client.Close()
+				_, _ = io.WriteString(client, text[:len(text)-1])
+				time.Sleep(30 * time.Second)
+			})
+		}
+		wrong := errors.New("another sender gets only refusals")
+		for range 5 {
+			time.Sleep(2 * time.Second)
+			if n.Serve(writeBy("other", strings.NewReader(other), len(other))).Code == http.StatusNoContent {
+				wrong = nil
+			}
+		}
+		stalled.Wait()
+		known.Bug(t, wrong, "only refusals")
+	})
 }

@@ -211,3 +211,20 @@ func TestSingleDeletesKeepTheirProgressPastAFailure(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewaysOwnRefusalVouchesForNoDate(t *testing.T) {
+	behind := behindGateway(0, time.Hour)
+	store, _ := scripted(t, func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/throttled") {
+			refuse(http.StatusTooManyRequests, "TooManyRequests")(w, r)
+			return
+		}
+		behind(w, r)
+	})
+	for _, key := range []string{"denied", "throttled"} {
+		if _, _, err := store.Get(t.Context(), key); err == nil {
+			t.Fatalf("%s was read", key)
+		}
+	}
+	wantBody(t, queued(store), "k", "")
+}

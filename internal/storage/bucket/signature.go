@@ -41,7 +41,9 @@ func (c learnsSkew) Do(r *http.Request) (*http.Response, error) {
 		return reply, err
 	}
 	if !slices.Contains(signatureRefusals, reply.StatusCode) {
-		c.skew.accepted.Store(used)
+		if reply.StatusCode < http.StatusBadRequest || reply.StatusCode == http.StatusPreconditionFailed { // A gateway may give any other by itself.
+			c.skew.accepted.Store(used)
+		}
 	} else if date, err := http.ParseTime(reply.Header.Get("Date")); err == nil {
 		next := time.Until(date)
 		if (next - time.Duration(used)).Abs() < dateNoise { // It was signed by that very Date, which may thus be a gateway's.
