@@ -1,6 +1,6 @@
-# Three scripts of the lead miss their bounds in rare seeds
+# Five scripts miss their bounds in rare seeds
 
-**Open.** They were found by the simulator, after one more chore of the leader (`awaitVersions`) had changed what each seed draws.
+**Open.** The simulator found three in the scripts of the lead, after one more chore of the leader (`awaitVersions`) had changed what each seed draws.
 
 | Script | Shift | Miss | Other shifts that fail, at ad291e16 and now |
 |---|---|---|---|
@@ -12,3 +12,6 @@ The first is shown to be older than that chore. The other two are too rare for t
 
 Without the chore's own task all three pass. That was not taken, since it would only draw other seeds and hide them. No cause was traced, for lack of time.
 Each of the three seeds is played as an expected failure with its exact miss, by `TestTheScriptsOfTheLeadPassInTheirRarestSeeds`. The bounds, and every other seed, are as they were.
+
+Two scripts of maintenance miss as well, and `TestTheScriptsOfMaintenancePassInTheirRarestSeeds` plays those. `TestThrottlingDoesNotMultiplyTheRequests` makes 436 requests at shift 13000, where 430 are allowed, and `TestABucketThatFailsMostRequestsOfAllMovesNothing` costs a term at shift 15000.
+Neither was traced, and it is not known which change drew them.
