@@ -123,6 +123,10 @@ func TestAComparisonPassesJustTheRightCellsInAnyLayout(t *testing.T) {
 		for version := range rapid.Uint64Range(1, 3).Draw(t, "inputs") {
 			point := func(c storedCell) storedCell { return storedCell{series: c.series, time: c.time, field: c.field} }
 			cells := rapid.SliceOfNDistinct(rapid.Custom(drawCell), 1, 6, point).Draw(t, "cells")
+			// A merge adds up two summaries of one point, which this model does not know. The next test has those.
+			cells = slices.DeleteFunc(cells, func(c storedCell) bool {
+				return c.kind.Summarises() && slices.ContainsFunc(given, func(o storedCell) bool { return o.kind.Summarises() && point(o) == point(c) })
+			})
 			for i := range cells {
 				cells[i].version = version + 1
 			}
@@ -144,6 +148,35 @@ func TestAComparisonPassesJustTheRightCellsInAnyLayout(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAComparisonPassesTwoSummariesOfOnePointOnlyWithAllThatTheyCount(t *testing.T) {
+	const series = "a\x00x\x00"
+	raw := storedCell{version: 1, field: "f", kind: points.Float}
+	count := func(version, value uint64) storedCell {
+		return storedCell{series, 0, version, "g", points.Count, value}
+	}
+	first, second := count(2, 3), count(3, 4)
+	for name, c := range map[string]struct {
+		given, offered []storedCell
+		passes         bool
+	}{
+		"both":                          {[]storedCell{first, second}, []storedCell{first, second}, true},
+		"one":                           {[]storedCell{first, second}, []storedCell{second}, false},
+		"one twice":                     {[]storedCell{first, second}, []storedCell{first, second, second}, false},
+		"their sum, beside a raw point": {[]storedCell{raw, first, second}, []storedCell{raw, count(3, 7)}, true},
+		"less, beside a raw point":      {[]storedCell{raw, first, second}, []storedCell{raw, second}, false},
+		"more, beside a raw point":      {[]storedCell{raw, first, second}, []storedCell{raw, first, count(3, 7)}, false},
+	} {
+		n := newFakeNode()
+		var inputs []model.File
+		for _, cell := range c.given {
+			inputs = append(inputs, storeCells(t, n, []storedCell{cell})...)
+		}
+		if err := n.Executor.Compare(t.Context(), n, inputs, storeCells(t, n, c.offered)); (err == nil) != c.passes {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
 }
 
 // Each of these outputs has every cell of its inputs, so only the proof that no point is held twice can tell.

@@ -18,6 +18,14 @@ var firstSeeds = map[string]uint64{
 	"a guess for an old window":          2727635496199316325,
 }
 
+// fixedHash is FNV-1a of a tag, mixed so that its high half differs for short values.
+const fixedHash = `func() (h uint64) {
+	for _, b := range []byte(name + "=" + value) {
+		h = (h ^ uint64(b)) * 1099511628211
+	}
+	return h * 0x9e3779b97f4a7c15
+}()`
+
 func TestTheMapOfPointsCatchesPlantedBugs(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
@@ -44,6 +52,9 @@ func TestTheMapOfPointsCatchesPlantedBugs(t *testing.T) {
 			t.Parallel()
 			p := patch.New(t)
 			p.Replace(plant.file, plant.old, plant.replacement)
+			if strings.Contains(name, "sieve") { // Under some seeds of the hash, the few values of a history share no word.
+				p.Replace("../parquetfile/directory.go", "maphash.Comparable(valueSeed, [2]string{name, value})", fixedHash)
+			}
 			seed := fmt.Sprint("-rapid.seed=", cmp.Or(firstSeeds[name], 1))
 			output := p.Test(".", "-run=TestAggregatesAgreeWithAMapOfPoints", seed, "-rapid.checks=5000", "-rapid.shrinktime=0", "-rapid.nofailfile")
 			if !strings.Contains(output, "the answer differs") {
