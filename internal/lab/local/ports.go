@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"sync"
+	"syscall"
 )
 
 // Free ports are drawn from outside the range of ephemeral ports, so that an outgoing connection cannot
@@ -63,12 +64,25 @@ func (p *ports) lock(port int) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("port %d is not free: %w", port, err)
 	}
-	probe, err := net.Listen("tcp", address)
-	if err != nil {
+	if err := probe(port); err != nil {
 		return "", errors.Join(fmt.Errorf("port %d is not free: %w", port, err), lock.Close())
 	}
 	p.locks = append(p.locks, lock)
-	return address, probe.Close()
+	return address, nil
+}
+
+// probe returns an error if a server could not bind the port. It never listens: a child that is being started holds
+// a copy of each socket until its exec, and a copy that listened would take the connections meant for that server.
+func probe(port int) error {
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return err
+	}
+	syscall.CloseOnExec(socket)
+	return errors.Join(
+		syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1),
+		syscall.Bind(socket, &syscall.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}}),
+		syscall.Close(socket))
 }
 
 func (p *ports) release() {
