@@ -19,6 +19,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/rights"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -46,6 +47,7 @@ func (c cluster) dialAs(role model.Role, id uint64, members roster.Roster, purpo
 	from := peer.Identity{
 		Member: roster.Member{ID: id, Name: "stranger", Role: role, Address: "127.0.0.1:1"},
 		Boot:   strangersBoot, Cluster: fmt.Sprintf("%s/%d", members.Cluster, members.Epoch), Bucket: c.Store.InHandshake(),
+		Level: level.Newest,
 	}
 	conn, err := peer.TCP{Credentials: credentials}.Dial(c.ctx(), from, members.Writers()[0], purpose)
 	c.check(err)

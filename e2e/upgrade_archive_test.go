@@ -49,11 +49,11 @@ func TestTheReleaseUndoesAndEitherBuildRestoresFromAnArchiveOfBoth(t *testing.T)
 	writeAndCheck()
 	for range 2 {
 		mistake := fmt.Sprint(c.erase(turbineNames[0]))
-		c.switchTo(b.current, writers...)
+		c.switchAllTo(b.current)
 		c.try("undo", mistake, "--yes").expect(t, 1, "Only release b27aac5c can undo")
-		c.switchTo(b.released, writers...)
+		c.switchAllTo(b.released)
 		c.keelson("undo", mistake, "--yes")
-		c.switchTo(b.current, writers...)
+		c.switchAllTo(b.current)
 		writeAndCheck()
 	}
 	backup, _ := c.backUp()
@@ -65,7 +65,7 @@ func TestTheReleaseUndoesAndEitherBuildRestoresFromAnArchiveOfBoth(t *testing.T)
 	writeAndCheck()
 
 	// The release goes on from a restore to a time.
-	c.switchTo(b.current, writers...)
+	c.switchAllTo(b.current)
 	writeAndCheck()
 	dated := time.Now()
 	c.write("wind", readings(hoursAgo(1), 5))

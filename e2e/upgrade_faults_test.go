@@ -57,6 +57,7 @@ func TestARollForwardAndBackSurvivesFaults(t *testing.T) {
 
 func aRollForwardAndBackSurvivesFaults(t *testing.T, b builds) {
 	c, rig := startWithPower(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 3, Readers: 1, Compactors: 1})
+	b = c.rollToTheLastRelease(b)
 	w := c.startWork(true)
 	other := map[string]string{b.released: b.current, b.current: b.released}
 	random := rand.New(rand.NewPCG(*rollSeed, 0))

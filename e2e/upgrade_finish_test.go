@@ -31,6 +31,16 @@ func (c cluster) switchTo(binary string, nodes ...*local.Node) {
 	}
 }
 
+// switchAllTo ends every node before it starts any on a build.
+func (c cluster) switchAllTo(binary string) {
+	c.t.Helper()
+	for _, n := range c.Nodes() {
+		n.Kill()
+		n.Binary = binary
+	}
+	c.check(c.Start(c.ctx()))
+}
+
 // awaitCheckpoint waits until the bucket's newest checkpoint is of a level.
 func (c cluster) awaitCheckpoint(want level.Level) {
 	c.t.Helper()
@@ -89,6 +99,7 @@ func TestTheFinishNamesWhoIsInItsWay(t *testing.T) {
 func theFinishNamesWhoIsInItsWay(t *testing.T, b builds) {
 	t.Parallel()
 	c := start(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 3, Readers: 2})
+	b = c.rollToTheLastRelease(b)
 	writers, readers := c.Nodes(model.Writer), c.Nodes(model.Reader)
 	refused := func(names ...string) {
 		t.Helper()
@@ -98,9 +109,12 @@ func theFinishNamesWhoIsInItsWay(t *testing.T, b builds) {
 		}
 		c.awaitLevel(b.level)
 	}
-	shown := map[string]level.Level{"writer-1": b.level, "writer-2": b.level, "writer-3": b.level, "reader-1": b.level, "reader-2": b.level}
+	last := fromTheLastRelease(t).level
+	shown := map[string]level.Level{"writer-1": last, "writer-2": last, "writer-3": last, "reader-1": last, "reader-2": last}
 	c.checkSupport(writers[0], b.level, shown)
-	refused("writer-1", "writer-2", "writer-3", "reader-1", "reader-2")
+	if b.level == last { // From a lower level, the release would finish its own upgrade.
+		refused("writer-1", "writer-2", "writer-3", "reader-1", "reader-2")
+	}
 
 	c.switchTo(b.current, writers[0], writers[1], readers[0])
 	shown["writer-1"], shown["writer-2"], shown["reader-1"] = level.Newest, level.Newest, level.Newest
@@ -123,6 +137,27 @@ func theFinishNamesWhoIsInItsWay(t *testing.T, b builds) {
 	c.awaitLevel(level.Newest)
 }
 
+func TestAWriterTakesNoCallFromTheReleaseBeforeTheLast(t *testing.T) {
+	t.Parallel()
+	b, points := fromLevel(t, level.Six), readings(hoursAgo(1), 20)
+	c := start(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 3})
+	old := c.leader()
+	rolled := c.writersBut(old)[0]
+	rolled.Binary = b.current
+	c.check(rolled.Restart())
+	c.eventually("the old leader says why it is refused", func(context.Context) error {
+		if said := old.LogTail(); !strings.Contains(said, "only with the release before it") {
+			return fmt.Errorf("its log ends:\n%s", said)
+		}
+		return nil
+	})
+	c.write("wind", points) // The old majority serves on.
+
+	c.switchAllTo(b.current)
+	c.check(holdsExactly(c.ctx(), c.client(), "wind", time.Second, points))
+	c.checkSameState()
+}
+
 func TestAfterTheFinishTheReleaseIsRefusedAndLosesNothing(t *testing.T) {
 	t.Parallel()
 	fromEachServedRelease(t, afterTheFinishTheReleaseIsRefusedAndLosesNothing)
@@ -131,6 +166,7 @@ func TestAfterTheFinishTheReleaseIsRefusedAndLosesNothing(t *testing.T) {
 func afterTheFinishTheReleaseIsRefusedAndLosesNothing(t *testing.T, b builds) {
 	t.Parallel()
 	c := start(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 3, Readers: 2})
+	b = c.rollToTheLastRelease(b)
 	writer, reader, forgotten := c.Node("writer-1"), c.Node("reader-1"), c.Node("reader-2")
 	points := readings(hoursAgo(1), 20)
 	c.write("wind", points)

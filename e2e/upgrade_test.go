@@ -49,10 +49,20 @@ func fromLevel(t *testing.T, l level.Level) builds {
 	return buildsFrom(t, localtest.Releases()[l-level.One])
 }
 
-// fromEachServedRelease runs a test beside each release that can share a cluster with this build.
+// fromEachServedRelease runs a test with each release at whose level this build serves.
 func fromEachServedRelease(t *testing.T, test func(*testing.T, builds)) {
 	t.Helper()
 	fromEachRelease(t, func(l level.Level) bool { return !l.NeedsConversion() }, test)
+}
+
+// rollToTheLastRelease readies a cluster for a roll to this build. It keeps the level that it has.
+func (c cluster) rollToTheLastRelease(b builds) builds {
+	c.t.Helper()
+	if last := fromTheLastRelease(c.t); b.released != last.released {
+		c.switchTo(last.released, c.Nodes()...)
+		b.released = last.released
+	}
+	return b
 }
 
 func anyLevel(level.Level) bool { return true }
@@ -149,6 +159,7 @@ func TestRunbookUpgradeAndRollBack(t *testing.T) {
 
 func runbookUpgradeAndRollBack(t *testing.T, b builds) {
 	c := start(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 3, Readers: 2, Compactors: 1, TLS: true})
+	b = c.rollToTheLastRelease(b)
 	w := c.startWork(false)
 	writers, learners := c.Nodes(model.Writer), c.Nodes(model.Reader, model.Compactor)
 	// A reader passes on only a change that comes with a token.

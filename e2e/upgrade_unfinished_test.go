@@ -184,6 +184,7 @@ func TestUnfinishedMaintenanceSurvivesARoll(t *testing.T) {
 func unfinishedMaintenanceSurvivesARoll(t *testing.T, b builds) {
 	t.Parallel()
 	u := leaveUnfinished(t, b)
+	u.rollToTheLastRelease(b)
 	u.switchTo(b.current, u.Nodes()...)
 	u.finish()
 }

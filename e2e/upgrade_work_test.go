@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,8 +37,6 @@ type work struct {
 	// token, if set, is what the senders of a roll show in place of a certificate.
 	token   string
 	clients []*client.Client
-	// writers knows no other node.
-	writers *client.Client
 	stop    context.CancelFunc
 	running sync.WaitGroup
 	rounds  atomic.Int64
@@ -61,7 +58,6 @@ func (c cluster) startWork(patient bool) *work {
 	for i, nodes := 0, c.Nodes(); i < len(nodes); i++ {
 		w.clients = append(w.clients, c.client(slices.Concat(nodes[i:], nodes[:i])...))
 	}
-	w.writers = c.client(c.Nodes(model.Writer)...)
 	c.setChain()
 	w.running.Go(func() {
 		for round := 0; ctx.Err() == nil; round++ {
@@ -194,10 +190,6 @@ func (w *work) commit(ctx context.Context, cl *client.Client) error {
 			return err
 		}
 		_, err = cl.Commit(ctx, remove)
-		if err != nil && api.RefusalIn(err) == nil && strings.Contains(err.Error(), "cannot vouch") {
-			// A reader of the last release passes a certificate's change on, and is left in doubt if its feed closes.
-			_, err = w.writers.Commit(ctx, remove)
-		}
 		switch refusal := api.RefusalIn(err); {
 		case first != second:
 			return wrongAnswer{fmt.Errorf("one change was saved at %v and at %v", first, second)}

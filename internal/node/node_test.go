@@ -324,7 +324,7 @@ func TestASilentRouteIsClosedByItsReceiver(t *testing.T) {
 	stranger := peer.Identity{
 		Member: roster.Member{ID: 7, Name: "w7", Role: model.Writer, Address: "127.0.0.1:1"},
 		Bucket: strconv.QuoteToASCII(c.place.Location.String()),
-		Boot:   7, Cluster: c.nodes["w1"].replica.Roster().Cluster + "/1",
+		Boot:   7, Cluster: c.nodes["w1"].replica.Roster().Cluster + "/1", Level: level.Newest,
 	}
 	conn, err := peer.TCP{}.Dial(t.Context(), stranger, c.nodes["w1"].Status().Self, peer.Purpose{Kind: peer.Control})
 	c.must(err)

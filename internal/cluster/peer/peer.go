@@ -105,7 +105,7 @@ type Identity struct {
 	Bucket string
 	// Place also names the endpoint. Its callers are told it.
 	Place string
-	// Level is the newest that its build supports. The builds that a conversion must keep out may name none.
+	// Level is the newest that its build supports. Each release has added one. The oldest builds name none.
 	Level level.Level
 	// Converting is set on a node that takes no call from an older build.
 	Converting bool
@@ -122,6 +122,8 @@ func (id Identity) Admit(from Identity, to uint64, roles ...model.Role) error {
 		return fmt.Errorf("%s belongs to another cluster or epoch", id.Name)
 	case id.Converting && from.Level < id.Level:
 		return fmt.Errorf("%s runs a newer build, which converts the cluster; stop this node, and start it on that build", id.Name)
+	case from.Level+1 < id.Level:
+		return fmt.Errorf("%s runs a build that shares a cluster only with the release before it; start this node on one of those two", id.Name)
 	case from.Bucket != id.Bucket:
 		return fmt.Errorf("%s uses the bucket %s; one of the two is a copy", id.Name, id.Bucket)
 	case to != id.ID:

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/rights"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
@@ -103,7 +104,7 @@ func dialFeed(ctx context.Context, member roster.Member, store local.Store, writ
 	if err != nil {
 		return nil, err
 	}
-	self := peer.Identity{Member: member, Boot: rand.Uint64() >> 1, Cluster: stored.Identity.Cluster + "/1", Bucket: store.InHandshake()}
+	self := peer.Identity{Member: member, Boot: rand.Uint64() >> 1, Cluster: stored.Identity.Cluster + "/1", Bucket: store.InHandshake(), Level: level.Newest}
 	self.ID = rights.LearnerID(self.Boot)
 	return peer.TCP{}.Dial(ctx, self, roster.Member{ID: stored.Identity.ID, Name: writer.Name, Role: model.Writer, Address: writer.Listen}, peer.Purpose{Kind: peer.Feed})
 }

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
 
@@ -34,9 +33,6 @@ func (p *problems) inSettings(status *api.GetStatusResponse) {
 		{"--undo-window", "The longest applies", func(s *api.Settings) any { return s.UndoWindow.AsDuration() }},
 		{"--archive-commits", "It applies while any has it", func(s *api.Settings) any { return s.ArchiveCommits }},
 	} {
-		if setting.flag == "--undo-window" && status.Level < uint32(level.Seven) { // An older build has none.
-			continue
-		}
 		var asked []string
 		distinct := map[any]bool{}
 		for _, m := range status.Members {
