@@ -68,8 +68,8 @@ type Config struct {
 	// ExpectWriters is how many writers must vote before a new cluster takes changes. The default is 3.
 	ExpectWriters int
 	// MinSilence is the least time for which a leader must be silent before this writer stands for election. The default
-	// is 40 ms, and the most is 1 s. Raise it on all writers where machines are shared, so that their pauses cost no
-	// election. A leader that freezes or loses power is then replaced that much later. A crash is still seen at once.
+	// is 280 ms, the least is 40 ms, and the most is 1 s. A longer pause can cost an election, and a leader that freezes
+	// or loses power is replaced after that time. A crash is seen at once. Give all writers the same value.
 	MinSilence time.Duration
 	// Convert lets a writer convert a cluster that is below level 6, once every node has been stopped. That cannot be
 	// undone. Without it, Run leaves such a directory as it is and returns an error. It has no effect on a newer cluster.

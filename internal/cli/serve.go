@@ -36,7 +36,7 @@ type serveCommand struct {
 	SameStore     bool          `env:"KEELSON_SAME_STORE" help:"Say that --s3-endpoint is a new address of the store that this writer has used, and no copy of it."`
 	Credentials   string        `env:"KEELSON_CREDENTIALS" type:"path" placeholder:"DIR" help:"The directory that keelson init made for this role. It turns on TLS and access control."`
 	ExpectWriters int           `env:"KEELSON_EXPECT_WRITERS" default:"3" help:"How many writers must vote before a new cluster takes changes."`
-	MinSilence    time.Duration `env:"KEELSON_MIN_SILENCE" placeholder:"DURATION" help:"The least time for which a leader must be silent before this writer stands for election, from 40ms, which is the default, to 1s. Use 500ms on shared machines."`
+	MinSilence    time.Duration `env:"KEELSON_MIN_SILENCE" placeholder:"DURATION" help:"The least time for which a leader must be silent before this writer stands for election, from 40ms to 1s. The default is 280ms."`
 	Cores         int           `env:"KEELSON_CORES" placeholder:"N" help:"How many cores the process may use. The default is its container's limit, or else all."`
 	Memory        byteSize      `env:"KEELSON_MEMORY" placeholder:"SIZE" help:"How much memory the process may use, such as 8GiB. The default is its container's limit, or else 6 GiB more than its catalog takes, and on a writer up to three eighths of a larger machine."`
 	BucketQuota   byteSize      `env:"KEELSON_BUCKET_QUOTA" placeholder:"SIZE" help:"What the store lets --bucket hold, such as 500GiB. A writer then refuses points from nine tenths of it on, so that retention can still make room."`

@@ -43,10 +43,12 @@ const (
 
 // When a peer is gone.
 const (
-	// A follower waits between these for a silent leader, by the jitter that the leader has seen.
-	MinSilence = 40 * ms
+	// A follower waits between these for a silent leader, by the pauses that leaders have had. The least outlasts
+	// the pauses of an ordinary busy host.
+	Silence    = 280 * ms
 	MaxSilence = 1500 * ms
-	// RaisedSilence is how far an operator may raise MinSilence.
+	// An operator may set that least wait between these.
+	MinSilence    = 40 * ms
 	RaisedSilence = time.Second
 	// LateLeader is the round trip to a leader at which its followers no longer listen to it.
 	LateLeader = 4 * time.Second

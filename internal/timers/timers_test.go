@@ -40,6 +40,7 @@ func TestTheWorstChainsStayInsideThePromise(t *testing.T) {
 func TestEachWaitOutlastsWhatItWaitsFor(t *testing.T) {
 	for name, holds := range map[string]bool{
 		"a follower waits out a lost heartbeat":                      MinSilence > 2*Heartbeat+Tick,
+		"a follower waits out a pause of a quarter of a second":      Silence >= 250*ms+2*Heartbeat+2*Tick,
 		"a shared fault shows in a pulse before it is judged":        Confirm > Pulse+Tick,
 		"a peer stays present over several lost pulses":              Presence > 4*Pulse,
 		"a stuck leader has tried to save something":                 ConfirmLinks > 2*Clock,

@@ -20,8 +20,8 @@ type Election struct {
 	paused bool
 	// leading is the jitter that comes with the lead, whoever has it.
 	leading jitter
-	// held is for how long this writer has lately been paused while it did not lead.
-	held jitter
+	// deposed is when a leader last proved to have lost its term to a mere pause, or zero.
+	deposed time.Duration
 
 	vacancy
 }
@@ -50,9 +50,18 @@ func (e *Election) Heard(now time.Duration) { e.heard, e.paused, e.vacancy = now
 
 // Deposed reports a silence that cost a leader its term, after which it proved to be alive. Leading may
 // bring such pauses on, so its successors are given as long. Otherwise each would have to lose a term first.
-// A long one counts if this writer has had the like as a follower: no successor would be free of them.
+// One long silence may be that leader's fault, but a second shows that elections do not cure them. Each then
+// doubles the wait, so no pattern of pauses that can be waited out costs more than a few terms.
 func (e *Election) Deposed(now, silence time.Duration) {
-	e.leading.learn(now, silence, max(timers.ShortPause, e.held.patience(now)))
+	if silence >= timers.MaxSilence {
+		return
+	}
+	ordinary := timers.ShortPause
+	if e.deposed != 0 && now-e.deposed < jitterHalfLife {
+		ordinary = timers.MaxSilence
+	}
+	e.leading.learn(now, silence, ordinary)
+	e.deposed = now
 }
 
 // gone reports whether the leader has been silent for longer than it asks for. What has held this writer up

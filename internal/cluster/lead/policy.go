@@ -121,7 +121,7 @@ type Action struct {
 
 // Policy is one writer's part in deciding who leads. The zero value is ready for use.
 type Policy struct {
-	// MinSilence is the operator's floor under the wait for a silent leader.
+	// MinSilence is the floor under the wait for a silent leader.
 	MinSilence time.Duration
 
 	Meter
@@ -136,7 +136,6 @@ type Policy struct {
 	// These are as of the last observation.
 	now, trip time.Duration
 	term      uint64
-	led       bool
 	// stray is a writer that has the bucket and no leader, or zero.
 	stray  uint64
 	chores Chores
@@ -161,9 +160,6 @@ func (p *Policy) Tick(s Sample) {
 	if p.again != 0 && s.Elapsed > timers.ShortPause+4*p.trip {
 		p.Yield(p.now+s.Awake, 0)
 	}
-	if !p.led {
-		p.held.learn(p.now, s.Elapsed, timers.MaxSilence)
-	}
 	p.paused = p.paused || s.Elapsed > timers.Hiccup
 	if p.silences.length += s.Elapsed; p.office == nil { // The last silence of a term may be what ended it.
 		p.silences.end(p.now)
@@ -176,7 +172,7 @@ func (p *Policy) Decide(o *Observation) []Action {
 	if o.Term != p.term || !leader.GetBehind() {
 		p.pass = Pass{}
 	}
-	p.now, p.trip, p.term, p.led = o.Now, o.roundTrip(), o.Term, p.office != nil
+	p.now, p.trip, p.term = o.Now, o.roundTrip(), o.Term
 	if p.office != nil {
 		leader = o.Self
 	}
@@ -207,7 +203,7 @@ func (p *Policy) Decide(o *Observation) []Action {
 }
 
 // leastWait is what any leader gets: a small part of what an election would cost on these links and disks, or the
-// operator's floor. Otherwise a pause of a moment would stop the service for seconds.
+// floor. Otherwise a pause of a moment would stop the service for seconds.
 func (p *Policy) leastWait() time.Duration { return max(max(p.trip, p.usualSync)/3, p.MinSilence) }
 
 // Urgent reports whether a handover waits for its successor.
@@ -227,14 +223,16 @@ func (p *Policy) Late(away time.Duration) bool {
 }
 
 // Patience returns how long this writer may be silent while it leads.
-func (p *Policy) Patience() time.Duration { return p.silences.patience(p.now) }
+func (p *Policy) Patience() time.Duration {
+	return max(p.MinSilence, p.silences.patience(p.now), p.leading.patience(p.now))
+}
 
 // Report adds to a pulse what the other writers' policies need to know.
 func (p *Policy) Report(pulse *peerpb.Pulse) {
 	pulse.Health, pulse.DiskInDoubt, pulse.BucketInDoubt = peerpb.NewHealth(p.Peak()), !p.wrote, p.BucketInDoubt()
 	pulse.RoundTrip, pulse.Crossing, pulse.Luck = int64(p.trip), int64(p.padding.crossing), int64(p.luck())
 	pulse.Failures, pulse.Barred = uint32(p.memory.mild), uint32(p.memory.bar(p.now, p.padding.quick()))
-	pulse.Patience, pulse.BusyPause, pulse.Stray = int64(p.silences.asked(p.now)), int64(p.silences.busy.remembered(p.now)), p.stray
+	pulse.Patience, pulse.BusyPause, pulse.Stray = int64(max(p.Patience(), p.silences.asked(p.now))), int64(p.silences.busy.remembered(p.now)), p.stray
 	pulse.Maintains, pulse.Pass = p.pass != Pass{}, p.pass.proto()
 	if t := p.office; t != nil {
 		pulse.Behind, pulse.LinksInDoubt = t.results.behind, t.linksInDoubt

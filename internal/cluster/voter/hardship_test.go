@@ -304,15 +304,8 @@ func TestPausesThatAllWritersShareSoonCostNoTerm(t *testing.T) {
 	for _, pause := range []time.Duration{200 * ms, 600 * ms} {
 		t.Run(fmt.Sprint(pause), func(t *testing.T) {
 			s, _, _ := start(t, writers(5))
-			// A writer learns only once it has had such a pause as a follower: see TestPausesThatFollowTheLeadSoonCostNoTerm.
-			// So the first round passes over the leader until most have.
-			term, taught := s.View().Position().Term, 0
+			term := s.View().Position().Term
 			for _, n := range slices.Repeat(s.Nodes, 12) {
-				if n != s.Leader() {
-					taught++
-				} else if 2*taught < len(s.Nodes) {
-					continue
-				}
 				pauseFor(s, n, pause)
 			}
 			atMost(t, "new terms", int(s.View().Position().Term-term), 3)

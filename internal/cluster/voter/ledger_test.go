@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
+	"github.com/tidewell-grid/keelson/internal/timers"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -250,7 +251,7 @@ func TestAPreVoteThatIsAbandonedLeavesNoTraceInTheLedger(t *testing.T) {
 	s, leader, f := start(t, writers(5))
 	lost := s.Drop(raftpb.MsgPreVoteResp, nil, nil)
 	leader.Pause()
-	s.Run(130 * ms)
+	s.Run(timers.Silence + 90*ms)
 	leader.Resume()
 	s.HoldTerm(time.Second)
 	equal(t, "there were pre-votes", len(*lost) > 0, true)

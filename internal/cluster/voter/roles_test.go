@@ -15,6 +15,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/timers"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -32,7 +33,7 @@ func TestALearnerForgetsItsLeaderAndNeverCampaigns(t *testing.T) {
 	campaigns := count(s, raftpb.MsgPreVote, learner)
 
 	s.Isolate(learner)
-	s.Await("it names no leader", 200*ms, func() bool { return learner.Status().Leader == "" })
+	s.Await("it names no leader", timers.Silence+160*ms, func() bool { return learner.Status().Leader == "" })
 	s.HoldTerm(5 * time.Second)
 	s.Heal()
 	s.HoldTerm(time.Second)

@@ -1,7 +1,6 @@
 package voter_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
-	"github.com/tidewell-grid/keelson/internal/timers"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -68,20 +66,6 @@ func TestAChangeThroughAReaderIsRefusedThoughItsWriterPauses(t *testing.T) {
 	known.Bug(t, err, "the outcome is unknown")
 }
 
-func TestAFirstShortPauseCostsNoTerm(t *testing.T) {
-	s, leader, _ := start(t, writers(3))
-	term := leader.Status().Term
-	leader.Pause()
-	s.Run(60 * ms)
-	leader.Resume()
-	s.Run(time.Second)
-	var wrong error
-	if leader.Status().Term != term {
-		wrong = errors.New("a pause of 60 ms cost an election")
-	}
-	known.Bug(t, wrong, "cost an election")
-}
-
 // How long it takes depends on where the syncs stand at the fault, so only some seeds are late. Each has a ceiling.
 func TestAFailoverAmongDisksThatTakeSecondsKeepsThePromise(t *testing.T) {
 	need.Long(t)
@@ -109,21 +93,6 @@ func gapAmongDisksOfSeconds(s *sim.Script) time.Duration {
 	return outage(s, 100*ms, time.Minute, f[1:]...)
 }
 
-// The followers count from the last heartbeat, which may be nearly 10 ms old as the pause begins.
-func TestAPauseJustShortOfTheWaitCostsNoTerm(t *testing.T) {
-	t.Parallel()
-	var terms uint64
-	for seed := range uint64(4) {
-		s := sim.Start(t, sim.Config{Writers: 3, Seed: seed})
-		leader, term := s.Leader(), s.LastTerm().Term
-		awaitHeartbeat(s, leader)
-		s.Run(timers.Heartbeat - 2*ms)
-		pauseFor(s, leader, timers.MinSilence-ms)
-		terms += s.LastTerm().Term - term
-	}
-	known.Bug(t, beyond("new terms", terms, 0), "new terms")
-}
-
 func TestAPauseOfUnderASecondCostsNoTermOnSlowDisks(t *testing.T) {
 	s, leader, _ := start(t, writers(3))
 	all(s, func(n *sim.Node) { n.Sync = 1200 * ms })
@@ -132,16 +101,6 @@ func TestAPauseOfUnderASecondCostsNoTermOnSlowDisks(t *testing.T) {
 	pauseFor(s, leader, 700*ms)
 	s.Run(5 * time.Second)
 	known.Bug(t, beyond("new terms", leader.Status().Term-term, 0), "new terms")
-}
-
-// No writer has such a pause as a follower, so none learns from them.
-func TestPausesThatFollowTheLeadSoonCostNoTerm(t *testing.T) {
-	s, _, _ := start(t, writers(5))
-	term := s.View().Position().Term
-	for range 5 {
-		pauseFor(s, s.Leader(), 200*ms)
-	}
-	known.Bug(t, beyond("new terms", s.View().Position().Term-term, 3), "new terms")
 }
 
 // The change waits for the straggler, and then for one of the bucket's slower calls. That is late in about every other seed.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/timers"
 )
 
 const (
@@ -68,6 +69,9 @@ func (r *run) gaps(ctx context.Context, fault Fault) error {
 			errs[1] = r.deleteGap(ctx, g, since)
 			measuring.Wait()
 			machine.Sleep(ctx, rand.N(2*aftermath))
+			if fault == Freeze || fault == Partition { // The writers would soon learn to wait out shorter ones.
+				machine.Sleep(ctx, time.Until(since.Add(timers.MaxSilence+aftermath)))
+			}
 			return errors.Join(errs[:]...)
 		})
 		return t, errors.Join(err, heal())
