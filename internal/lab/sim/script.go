@@ -25,6 +25,7 @@ var seedShift = flag.Uint64("shift", 0, "add this to the seed of every script, t
 
 // Script is a cluster in a test that plays one scenario step by step. Every promise is checked
 // throughout, whatever else the test demands. With KEELSON_TRACE set, it prints its trace.
+// The value "messages" adds each message.
 type Script struct {
 	*Cluster
 	t testing.TB
@@ -42,7 +43,7 @@ func Start(t testing.TB, cfg Config) *Script {
 // Unformed returns a cluster whose nodes are about to start.
 func Unformed(t testing.TB, cfg Config) *Script {
 	if os.Getenv("KEELSON_TRACE") != "" {
-		cfg.Trace = t.Output()
+		cfg.Trace, cfg.TraceMessages = t.Output(), os.Getenv("KEELSON_TRACE") == "messages"
 	}
 	cfg.Seed += *seedShift
 	s := &Script{New(cfg), t}
