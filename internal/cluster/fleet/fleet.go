@@ -221,14 +221,14 @@ func (f *Fleet) Enrolment(members roster.Roster, led time.Duration) *logpb.Enrol
 	return enrol
 }
 
-// gone reports whether a member has left, has expired, or is back under a new id. Silence counts
-// from the start of the term, so an outage expires nobody.
+// gone reports whether a member has left, has expired, or has a successor. Silence counts
+// from the start of the term, so an outage expires nobody. Only this writer's memory knows of a replacement, so that goes into the roster at once.
 func (f *Fleet) gone(l *learner, led time.Duration, namesakeAttends bool) bool {
-	silence := led
+	silence, succeeded := led, namesakeAttends
 	if l != nil {
-		silence = min(silence, *f.now-l.heard)
+		silence, succeeded = min(silence, *f.now-l.heard), succeeded || l.replaced
 	}
-	return l != nil && (l.leaving || l.removed) || silence > expireAfter || namesakeAttends && silence > learnerLiveWindow
+	return l != nil && (l.leaving || l.removed) || silence > expireAfter || succeeded && silence > learnerLiveWindow
 }
 
 // Lacks reports whether a learner that this node feeds lacks the entry at index.

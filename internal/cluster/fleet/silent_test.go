@@ -1,12 +1,10 @@
 package fleet
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
@@ -87,11 +85,9 @@ func TestAReaderThatIsReplacedAtOnceIsNotLostThoughTheLeaderRestarts(t *testing.
 	w.Fleet = New(w.now)
 	w.pass(expireAfter, expireAfter/2, replacement)
 	w.pass(expireAfter, time.Hour, replacement)
-	var wrong error
 	if len(w.members.Lost) > 0 {
-		wrong = errors.New("it counts as lost, though another has joined since it fell silent")
+		t.Error("it counts as lost, though another has joined since it fell silent")
 	}
-	known.Bug(t, wrong, "counts as lost")
 }
 
 func TestAJoinMakesUpForOneLossOfItsRoleBeforeIt(t *testing.T) {

@@ -204,7 +204,11 @@ func (p *Policy) Decide(o *Observation) []Action {
 
 // leastWait is what any leader gets: a small part of what an election would cost on these links and disks, or the
 // floor. Otherwise a pause of a moment would stop the service for seconds.
-func (p *Policy) leastWait() time.Duration { return max(max(p.trip, p.usualSync)/3, p.MinSilence) }
+//
+// On slow disks that is a whole sync, as far as the links leave time for it: a vote waits for the sync under way anyway.
+func (p *Policy) leastWait() time.Duration {
+	return max(p.MinSilence, max(p.trip, p.usualSync)/3, min(p.usualSync, timers.RaisedSilence-p.trip))
+}
 
 // Urgent reports whether a handover waits for its successor.
 func (p *Policy) Urgent() bool { return p.office != nil && p.office.handover != nil }

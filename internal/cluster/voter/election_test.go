@@ -58,6 +58,41 @@ func TestTheNextSuccessorStandsWhenTheFirstIsLostToo(t *testing.T) {
 	}
 }
 
+// It still passes for live as the new term begins, so the ledger could be left to wait for it.
+func TestANewLeaderWaitsForNoVoterThatWasLostWithTheLast(t *testing.T) {
+	s, leader, followers := start(t, writers(5))
+	all(s, func(n *sim.Node) { n.BucketLatency = 0 })
+	slices.MaxFunc(followers, func(a, b *sim.Node) int { return cmp.Compare(a.ID(), b.ID()) }).PowerOff()
+	leader.Crash()
+	s.Commit(s.Select((*sim.Node).Up)[0]).Succeeds(timers.Straggler)
+}
+
+// A candidate seals the keys of the open rollups. So one that could stand again and again would fail each of the leader's jobs.
+func TestACandidateThatKeepsLosingStandsOnlyOnce(t *testing.T) {
+	need.Long(t)
+	s, leader, _ := start(t, writers(3))
+	var loser *sim.Node
+	stood := map[uint64]bool{}
+	s.Intercept = func(from, to *sim.Node, message proto.Message) (drop bool) {
+		m, _ := message.(*raftpb.Message)
+		if m.GetType() == raftpb.MsgVote && (loser == nil || loser == from) {
+			loser, stood[m.GetTerm()] = from, true
+			leader.Resume()
+			return true
+		}
+		// It hears of no leader, and no leader hears of its term. Its pre-votes still reach everybody.
+		return m != nil && (from == loser || to == loser) && m.GetType() != raftpb.MsgPreVote && m.GetType() != raftpb.MsgPreVoteResp
+	}
+	leader.Pause()
+	s.Await("a follower stands", time.Second, func() bool { return loser != nil })
+	asked := count(s, raftpb.MsgPreVote, loser)
+	s.Run(3 * time.Second)
+	s.Commit(leader).Succeeds(time.Second)
+	s.Run(30 * time.Second)
+	equal(t, "it has gone on asking", *asked > 0, true)
+	equal(t, "the times that it has stood", len(stood), 1)
+}
+
 func TestOneBadLinkCausesNoElection(t *testing.T) {
 	need.Long(t)
 	for name, cut := range map[string]func(s *sim.Script, leader, follower *sim.Node){

@@ -12,7 +12,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
-	"github.com/tidewell-grid/keelson/internal/timers"
 )
 
 // These tests give all writers one hardship, which must neither stop the service nor move the lead.
@@ -56,34 +55,39 @@ func commitOnSlowDisks(t *testing.T, seed uint64, sync time.Duration) (replies [
 }
 
 // An election there takes up to four syncs, and a busy machine makes such pauses often.
-func TestAShortPauseCostsNoTermOnDisksThatTakeSeconds(t *testing.T) {
-	s, _, _ := start(t, writers(3))
-	pauseAmongDisksOfSeconds(t, s)
+func TestAPauseOfUnderASecondCostsNoTermOnSlowDisks(t *testing.T) {
+	need.Long(t)
+	for _, sync := range []time.Duration{1200 * ms, 2400 * ms} {
+		t.Run(sync.String(), func(t *testing.T) {
+			sim.InSeeds(t, 10, func(t *testing.T, seed uint64) {
+				s := sim.Start(t, sim.Config{Writers: 3, Seed: seed})
+				leader := s.Leader()
+				all(s, func(n *sim.Node) { n.Sync = sync })
+				s.Run(20 * time.Second)
+				for _, pause := range []time.Duration{700 * ms, 150 * ms, 400 * ms} {
+					leader.Pause()
+					s.After(pause, leader.Resume)
+					s.HoldTerm(5 * time.Second)
+				}
+			})
+		})
+	}
 }
 
-// pauseAmongDisksOfSeconds reports whether the longest of its pauses cost a term.
-func pauseAmongDisksOfSeconds(t *testing.T, s *sim.Script) bool {
-	leader, f := s.Writers()
-	all(s, func(n *sim.Node) { n.Sync = 2400 * ms })
-	s.Run(20 * time.Second)
-	for _, pause := range []time.Duration{150 * ms, 400 * ms} {
-		leader.Pause()
-		s.After(pause, leader.Resume)
-		s.HoldTerm(5 * time.Second)
-	}
-	// A follower waits for a third of its usual sync, and its last few may have been quick.
-	const pause = 700 * ms
-	term, allowed := leader.Status().Term, 0
-	leader.Pause()
-	for range pause / ms {
-		if s.Run(ms); max(f[0].UsualSync(), f[1].UsualSync())/3 <= pause+2*timers.Heartbeat {
-			allowed = 1
-		}
-	}
-	leader.Resume()
-	s.Run(5*time.Second - pause)
-	all(s, func(n *sim.Node) { atMost(t, "new terms", int(n.Status().Term-term), allowed) })
-	return leader.Status().Term > term
+// The voters' disks pass for dead for most of a second, and then finish.
+func TestOneLongSyncLeavesNoChangeInDoubt(t *testing.T) {
+	s, leader, f := start(t, writers(3))
+	all(s, func(n *sim.Node) { n.Sync = 1200 * ms })
+	s.Run(10 * time.Second)
+	f[0].Crash()
+	s.Run(5 * time.Second)
+	f[1].Sync = ms
+	f[1].StallDisk(true)
+	change := s.Commit(leader)
+	s.Await("its disk counts as dead", promised, func() bool { return leader.Status().Tolerance < 0 })
+	s.Run(800 * ms)
+	f[1].StallDisk(false)
+	change.Succeeds(promised)
 }
 
 func TestAFailoverAmongSlowDisksOnLongLinksKeepsThePromise(t *testing.T) {

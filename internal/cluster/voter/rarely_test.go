@@ -27,9 +27,3 @@ func TestMostChangesAfterAStragglerArePrompt(t *testing.T) {
 		return change.Took > promptly
 	})
 }
-
-func TestAShortPauseRarelyCostsATermOnDisksThatTakeSeconds(t *testing.T) {
-	sim.Rarely(t, 0.11, func(t *testing.T, seed uint64) bool {
-		return pauseAmongDisksOfSeconds(t, sim.Start(t, sim.Config{Writers: 3, Seed: seed}))
-	})
-}

@@ -9,8 +9,26 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
+	"github.com/tidewell-grid/keelson/internal/timers"
 	"github.com/tidewell-grid/keelson/model"
 )
+
+// Each writer still passes for live, or for the leader.
+func TestAChangeIsRefusedOnceTheMajorityHasMissedAPulse(t *testing.T) {
+	for _, survivor := range []string{"leader", "follower"} {
+		t.Run(survivor, func(t *testing.T) {
+			s, leader, followers := start(t, writers(3))
+			left, lost := leader, followers[0]
+			if survivor == "follower" {
+				left, lost = lost, left
+			}
+			lost.Pause()
+			followers[1].Pause()
+			s.Run(timers.Pulse + promptly)
+			s.Commit(left).IsRefused(model.NoMajority)
+		})
+	}
+}
 
 func TestAChangeIsAnsweredOnlyOnceAMajorityHasSyncedIt(t *testing.T) {
 	s, leader, followers := start(t, writers(3))

@@ -36,7 +36,7 @@ func (c *Core) seekEvidence() {
 			c.World.LookAtLedger(t.term)
 		}
 	}
-	switch write, overtaken := c.evidence.Next(c.situation(), c.live); {
+	switch write, overtaken := c.evidence.Next(c.situation(), c.survived); {
 	case write != nil:
 		c.World.WriteLedger(*write)
 	case overtaken != 0:
@@ -45,6 +45,12 @@ func (c *Core) seekEvidence() {
 		c.evidence.Reset()
 		c.drain()
 	}
+}
+
+// survived reports whether a voter is live, and has been heard since the last leader was lost. One that was lost with
+// that leader still passes for live, and is not worth waiting for.
+func (c *Core) survived(id uint64) bool {
+	return c.live(id) && (id == c.Self.ID || c.peers.byID[id].heard > c.ledUntil)
 }
 
 // LedgerWritten answers World.WriteLedger with the ledger that stands, whether the write won or lost.

@@ -93,16 +93,6 @@ func gapAmongDisksOfSeconds(s *sim.Script) time.Duration {
 	return outage(s, 100*ms, time.Minute, f[1:]...)
 }
 
-func TestAPauseOfUnderASecondCostsNoTermOnSlowDisks(t *testing.T) {
-	s, leader, _ := start(t, writers(3))
-	all(s, func(n *sim.Node) { n.Sync = 1200 * ms })
-	s.Run(10 * time.Second)
-	term := leader.Status().Term
-	pauseFor(s, leader, 700*ms)
-	s.Run(5 * time.Second)
-	known.Bug(t, beyond("new terms", leader.Status().Term-term, 0), "new terms")
-}
-
 // The change waits for the straggler, and then for one of the bucket's slower calls. That is late in about every other seed.
 func TestAFollowerThatFallsSilentDelaysNoChangeByMoreThanAHandover(t *testing.T) {
 	need.Long(t)

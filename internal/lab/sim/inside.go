@@ -35,9 +35,6 @@ func (s *Script) ExceedPromises() { s.unchecked = true }
 // SuspectBucket tells a learner that a query's read has failed.
 func (n *Node) SuspectBucket() { n.learner.core.SuspectBucket() }
 
-// UsualSync returns how long a running writer has found its syncs to take.
-func (n *Node) UsualSync() time.Duration { return n.writer.core.Lead.UsualSync() }
-
 // Deny has the bucket refuse the node's writes of the keys that contain one of some parts, and no others.
 func (n *Node) Deny(parts ...string) { n.denied = parts }
 
