@@ -54,6 +54,8 @@ type Request struct {
 	ToTime time.Time
 	// Undo holds the indexes of deletes and drops after the source that are not to be repeated.
 	Undo []uint64
+	// GiveUp holds the indexes of the orders of a FinalError that may become final.
+	GiveUp []uint64
 	// Widen lets a repeated delete take its series from all of a window that it cuts, if that cannot be made again, and a
 	// repeated drop take rows that a rollup has yet to count.
 	Widen bool
@@ -85,6 +87,8 @@ type Restore struct {
 	notes *deferred
 	// standbys are those of the new epoch.
 	standbys []*logpb.Standby
+	// final holds the orders that become final only through this restore.
+	final FinalError
 }
 
 func newRestore(cfg Config, watcher *watcher) *Restore {
@@ -142,6 +146,9 @@ func planOnce(ctx context.Context, cfg Config, request Request) (*Restore, error
 		return nil, err
 	}
 	if err := r.carryOver(ctx, request.Undo); err != nil {
+		return nil, err
+	}
+	if err := r.checkFinal(request.GiveUp); err != nil {
 		return nil, err
 	}
 	r.recallIDs()

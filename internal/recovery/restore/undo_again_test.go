@@ -183,8 +183,11 @@ func TestARestoreNamesTheHiddenOrdersThatItsSourceMakesFinal(t *testing.T) {
 			r.Pass(0)
 			mistake := err(r.byMistake())
 			r.checkpoint(t)
-			r = r.restore(t, from(backup))
-			if r.shows(t); r.report.Deletes[0].Revocable || !strings.Contains(fmt.Sprint(r.report.Caveats), fmt.Sprint("--undo ", mistake)) {
+			request := from(backup)
+			refusedAsFinal(t, r, request, mistake)
+			request.GiveUp = []uint64{mistake}
+			r = r.restore(t, request)
+			if r.shows(t); r.report.Deletes[0].Revocable || !strings.Contains(fmt.Sprint(r.report.Caveats), fmt.Sprint("index ", mistake)) {
 				t.Errorf("at level %d the report is %+v", old, r.report)
 			}
 		}

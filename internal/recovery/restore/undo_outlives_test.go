@@ -105,7 +105,9 @@ func undoneInAnotherHistory(t *testing.T) (r ruin, mistake uint64, backup *state
 
 func TestARestoreNamesTheUndoThatItsSourceRefuses(t *testing.T) {
 	r, mistake, backup := undoneInAnotherHistory(t)
-	plan := must(r.plan(t, from(backup)))
+	request := from(backup)
+	request.GiveUp = []uint64{mistake}
+	plan := must(r.plan(t, request))
 	if len(plan.Caveats) != 1 || !strings.Contains(plan.Caveats[0], fmt.Sprintf("go back to before index %d, or to", mistake)) {
 		t.Errorf("the report says %q", plan.Caveats)
 	}

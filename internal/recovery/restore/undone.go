@@ -197,17 +197,9 @@ func (r *Restore) nameUndone(undone map[uint64]bool) {
 	undoneInSource := leftOutBy(ordersAfter(r.past.source, 0))
 	for _, order := range ordersAfter(r.past.source, 0) {
 		if undone[r.past.firstIndex(order.Index)] && !slices.Contains(undoneInSource, order.Index) && !slices.Contains(r.Final, order.Index) {
-			r.AddCaveat("The order at index %d was later undone. This state has obeyed it.%s", order.Index, r.past.adviseOnUndone(order.Index))
+			r.AddCaveat("The order at index %d was later undone. This state has obeyed it.%s", order.Index, r.noteStanding(order.Index))
 		}
 	}
-}
-
-// adviseOnUndone says how to keep the rows that an order hides in the source, which refuses to undo it.
-func (p *aftermath) adviseOnUndone(index uint64) string {
-	if record := p.source.Jobs().Revocable(index); record == nil || past.IsPolicy(record) {
-		return ""
-	}
-	return fmt.Sprintf(" IT CANNOT BE UNDONE THERE, since later commands depend on it. To keep its rows, go back to before index %d, or to after its undo.", index)
 }
 
 // firstIndex returns the one at which an order was first saved. Only a delete that a restore has repeated has another.

@@ -30,7 +30,8 @@ func (r *Restore) keepUndoWindows(undone map[uint64]bool) {
 		d := &r.Deletes[i]
 		d.Revocable = open[d.ParsedID()] && r.hasUndoWindow()
 		if open[d.ParsedID()] && !d.Revocable && d.IsRepeated() {
-			r.AddCaveat("The order at index %d could still be undone, and this state has no undo window. IT IS FINAL after this restore, unless you add --undo %[1]d.", d.Index)
+			r.final.Windowless = append(r.final.Windowless, d.Index)
+			r.AddCaveat("The order at index %d could still be undone, and this state has no undo window. IT IS FINAL after this restore.", d.Index)
 		}
 	}
 }
