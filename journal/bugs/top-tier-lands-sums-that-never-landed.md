@@ -7,6 +7,6 @@
 **Fix.** The follower keeps what it summed, and follows new keys only from that same job. One value, `summed`, now gives a result all that it says of its inputs, for plain jobs, additions and windows that are made ahead.
 Nothing tells which stored windows are wrong, so the raise to level 8 makes every window of a rollup of a rollup again, where its source is left.
 
-**Cost.** None in the running job. After the finish each upper tier is read and written once more. Until then queries read the tier below, and that tier's retention waits. Where a retention that can still be undone hides the tier below, they are refused instead: a tester saw that for 0.2 s, and for as long as the upper rollup was paused. A window whose source has expired cannot be mended.
+**Cost.** None in the running job. After the finish each upper tier is read and written once more. Until then queries read the tier below, and that tier's retention waits. [Its first form refused some queries](finish-refuses-history-behind-a-new-retention.md). A window whose source has expired cannot be mended.
 
 **Test.** `TestTheTopTierLandsNoSumsOfAJobThatWasThrownAway` and `TestTheRaiseToEightMakesAgainTheUpperWindowsWhoseSourceIsLeft`. Without the fix, `TestTiersThatAreMadeAheadEndWithTheSumOfTheRawTable` fails in 12 of its 100 seeds.

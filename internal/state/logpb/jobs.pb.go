@@ -1109,7 +1109,9 @@ type Revocable struct {
 	Obstacles   []*Revocable_Obstacle `protobuf:"bytes,15,rep,name=obstacles,proto3" json:"obstacles,omitempty"`
 	// Set of a retention that has been undone, and had kept more than the one before. It is then the policy, and the record
 	// stays only so that the rows which it has kept are veiled for another window.
-	Undone        bool `protobuf:"varint,16,opt,name=undone,proto3" json:"undone,omitempty"`
+	Undone bool `protobuf:"varint,16,opt,name=undone,proto3" json:"undone,omitempty"`
+	// Set of a drop or a reopen from below level 8. Its undo brings back windows that the raise has not made again.
+	HidOldSums    bool `protobuf:"varint,810,opt,name=hid_old_sums,json=hidOldSums,proto3" json:"hid_old_sums,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1252,6 +1254,13 @@ func (x *Revocable) GetObstacles() []*Revocable_Obstacle {
 func (x *Revocable) GetUndone() bool {
 	if x != nil {
 		return x.Undone
+	}
+	return false
+}
+
+func (x *Revocable) GetHidOldSums() bool {
+	if x != nil {
+		return x.HidOldSums
 	}
 	return false
 }
@@ -4339,8 +4348,10 @@ type Stretch struct {
 	Striping *Striping              `protobuf:"bytes,5,opt,name=striping,proto3" json:"striping,omitempty"`
 	Owed     uint64                 `protobuf:"varint,6,opt,name=owed,proto3" json:"owed,omitempty"`
 	// From level 7.
-	Counted       uint64 `protobuf:"varint,610,opt,name=counted,proto3" json:"counted,omitempty"`
-	Altered       uint64 `protobuf:"varint,611,opt,name=altered,proto3" json:"altered,omitempty"`
+	Counted uint64 `protobuf:"varint,610,opt,name=counted,proto3" json:"counted,omitempty"`
+	Altered uint64 `protobuf:"varint,611,opt,name=altered,proto3" json:"altered,omitempty"`
+	// From level 8.
+	Precaution    bool `protobuf:"varint,810,opt,name=precaution,proto3" json:"precaution,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4429,6 +4440,13 @@ func (x *Stretch) GetAltered() uint64 {
 		return x.Altered
 	}
 	return 0
+}
+
+func (x *Stretch) GetPrecaution() bool {
+	if x != nil {
+		return x.Precaution
+	}
+	return false
 }
 
 // TableState is a table below level 3.
@@ -6587,7 +6605,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x06record\x18\xe2\x03 \x01(\v2\x1c.keelson.log.v1.DeleteRecordR\x06record\x12\x1d\n" +
 	"\trevocable\x18\xec\x03 \x01(\bR\trevocableB\b\n" +
 	"\x06actionB\v\n" +
-	"\t_if_index\"\x89\x06\n" +
+	"\t_if_index\"\xac\x06\n" +
 	"\tRevocable\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x122\n" +
@@ -6605,7 +6623,9 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\bstanding\x18\r \x03(\v2\x1e.keelson.log.v1.StandingDeleteR\bstanding\x12&\n" +
 	"\fwritten_from\x18\x0e \x01(\x03H\x00R\vwrittenFrom\x88\x01\x01\x12@\n" +
 	"\tobstacles\x18\x0f \x03(\v2\".keelson.log.v1.Revocable.ObstacleR\tobstacles\x12\x16\n" +
-	"\x06undone\x18\x10 \x01(\bR\x06undone\x1a4\n" +
+	"\x06undone\x18\x10 \x01(\bR\x06undone\x12!\n" +
+	"\fhid_old_sums\x18\xaa\x06 \x01(\bR\n" +
+	"hidOldSums\x1a4\n" +
 	"\bObstacle\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04what\x18\x02 \x01(\tR\x04what\"\x85\x01\n" +
@@ -6998,7 +7018,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\athinned\x18\xea\x03 \x03(\v2\x17.keelson.log.v1.StretchR\athinned\x12\x1e\n" +
 	"\n" +
 	"addable_at\x18\xe2\x04 \x01(\x04R\taddableAt\x12\"\n" +
-	"\faddable_from\x18\xe3\x04 \x01(\x03R\vaddableFrom\"\xeb\x01\n" +
+	"\faddable_from\x18\xe3\x04 \x01(\x03R\vaddableFrom\"\x8c\x02\n" +
 	"\aStretch\x12\x19\n" +
 	"\bmin_time\x18\x01 \x01(\x03R\aminTime\x12\x19\n" +
 	"\bmax_time\x18\x02 \x01(\x03R\amaxTime\x12\x14\n" +
@@ -7007,7 +7027,10 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\bstriping\x18\x05 \x01(\v2\x18.keelson.log.v1.StripingR\bstriping\x12\x12\n" +
 	"\x04owed\x18\x06 \x01(\x04R\x04owed\x12\x19\n" +
 	"\acounted\x18\xe2\x04 \x01(\x04R\acounted\x12\x19\n" +
-	"\aaltered\x18\xe3\x04 \x01(\x04R\aaltered\"\x9a\x03\n" +
+	"\aaltered\x18\xe3\x04 \x01(\x04R\aaltered\x12\x1f\n" +
+	"\n" +
+	"precaution\x18\xaa\x06 \x01(\bR\n" +
+	"precaution\"\x9a\x03\n" +
 	"\n" +
 	"TableState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +

@@ -27,6 +27,8 @@ type Stretch struct {
 	// Counted, unless zero, is an index as of which the stretch's rollup rows count their source, and after which that has only
 	// gained files. Altered is the index of the last change that did more.
 	Counted, Altered uint64
+	// Precaution is set while no input is known to have changed, and the stretch is made again only in case it was made wrongly.
+	Precaution bool
 }
 
 // IsOwed reports whether Owed is set.
@@ -37,6 +39,7 @@ func (s Stretch) With(o Stretch) Stretch {
 	return Stretch{
 		Span: s.Span, Index: max(s.Index, o.Index), Since: min(s.Since, o.Since), Striping: s.Striping.Union(o.Striping),
 		Owed: max(s.Owed, o.Owed), Counted: min(s.Counted, o.Counted), Altered: max(s.Altered, o.Altered),
+		Precaution: s.Precaution && o.Precaution,
 	}
 }
 
@@ -255,13 +258,13 @@ func (t *Timeline) Proto() (stored []*logpb.Stretch) {
 func (s Stretch) proto() *logpb.Stretch {
 	return &logpb.Stretch{
 		MinTime: s.Min, MaxTime: s.Max, Index: s.Index, Since: s.Since, Striping: StripingProto(s.Striping),
-		Owed: s.Owed, Counted: s.Counted, Altered: s.Altered,
+		Owed: s.Owed, Counted: s.Counted, Altered: s.Altered, Precaution: s.Precaution,
 	}
 }
 
 // Load undoes Proto.
 func (t *Timeline) Load(stored []*logpb.Stretch) {
 	for _, s := range stored {
-		t.Put(Stretch{Of(s), s.Index, s.Since, StripingOf(s), s.Owed, s.Counted, s.Altered})
+		t.Put(Stretch{Of(s), s.Index, s.Since, StripingOf(s), s.Owed, s.Counted, s.Altered, s.Precaution})
 	}
 }

@@ -84,7 +84,7 @@ func (v *View) unreliable(r *Tier, span model.Span, wall int64) []iter.Seq[model
 		v.Table(v.Root(r.Into)).unchecked.Spans(span),
 	}
 	for below := range v.chain(r.Into) {
-		parts = append(parts, below.windows.Dirty().Spans(span))
+		parts = append(parts, v.unsettled(below, span))
 		if below.windows.Untagged() || v.trusting {
 			parts = append(parts, slices.Values([]model.Span{span}))
 		}

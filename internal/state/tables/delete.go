@@ -214,7 +214,14 @@ func (p *deletePlan) over(span model.Span, shard *string) *logpb.RowDelete {
 
 // Waits reports whether a rollup has yet to count points in the windows that a span touches.
 func (v *View) Waits(r *Tier, span model.Span) bool {
-	return slices.ContainsFunc(slices.Collect(v.chain(r.Into)), func(below *Tier) bool { return below.windows.Dirty().Overlaps(r.align(span)) })
+	for below := range v.chain(r.Into) {
+		for dirty := range below.windows.Dirty().Within(r.align(span)) {
+			if !dirty.Precaution || !below.Cleared {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // checkNoneBelow refuses to delete a rollup's rows while a later revision could bring them back.

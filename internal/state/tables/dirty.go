@@ -86,7 +86,7 @@ func (s *State) mark(r *Tier, change spans.Stretch, env jobs.Env) {
 	if !counted {
 		return
 	}
-	if r = s.edit(r.Into).Rollup; !s.trusting && !r.windows.Whole().Covers(span) {
+	if r = s.edit(r.Into).Rollup; !s.trusting && !change.Precaution && !r.windows.Whole().Covers(span) {
 		change.Striping, change.Counted = model.Striping{}, 0 // The other series may be missing too.
 		for open := range r.windows.Frozen().Gaps(span, r.Window) {
 			s.grant(r, open)

@@ -6,7 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -60,9 +61,74 @@ func TestTheRaiseToEightOutdatesNoWindowBehindANewRetention(t *testing.T) {
 	}
 	p.must(current())
 	p.must(p.Apply(state.EncodeRaise(level.Eight)).Err())
-	known.Bug(t, current(), "are outdated")
+	p.must(current())
 	p.land("hours")
 	p.must(current())
+}
+
+// threeTiers has one point, which each of its rollups has counted at level 7.
+func threeTiers(t *testing.T) (p *planner, window model.Span) {
+	p = plannerAt(t, level.Seven)
+	p.UndoWindow = time.Hour
+	p.Pass(time.Second)
+	window = spans.Window(p.Now.Add(-9*day).UnixNano(), int64(day))
+	p.must(p.rollUp("raw", "minutes", time.Minute))
+	p.must(p.rollUp("minutes", "hours", time.Hour))
+	p.must(p.rollUp("hours", "days", day))
+	p.add("raw", minute(window, 0))
+	for _, tier := range []string{"minutes", "hours", "days"} {
+		p.land(tier)
+	}
+	return p, window
+}
+
+var clearDays = &logpb.Order{Table: "hours", Into: "days", Action: &logpb.Order_Clear{Clear: jobs.Rollup}}
+
+func TestTheRaiseToEightSpoilsNoClearedRollup(t *testing.T) {
+	p, window := threeTiers(t)
+	p.must(p.order(proto.CloneOf(clearDays)))
+	p.must(p.Apply(state.EncodeRaise(level.Eight)).Err())
+	p.land("hours")
+	staysWhole := func() {
+		t.Helper()
+		coverage := p.jobs().Coverage("days", window, p.Now.UnixNano())
+		p.equal("the whole days", coverage.Whole, []model.Span{window})
+		p.equal("those that may count deleted points", len(coverage.Surplus), 0)
+	}
+	staysWhole()
+	for _, table := range []string{"raw", "minutes", "hours"} {
+		p.expire(table, 5*day)
+	}
+	p.must(p.jobs().Verify())
+	staysWhole()
+}
+
+func TestTheRaiseToEightPassesOverNoUpperWindowThatCanComeBack(t *testing.T) {
+	for name, hide := range map[string]func(*planner) (bringBack func()){
+		"cleared": func(p *planner) func() {
+			p.must(p.order(proto.CloneOf(clearDays)))
+			return func() { p.must(p.rollUp("hours", "days", day)) }
+		},
+		"dropped": func(p *planner) func() {
+			drop := p.mistake(&logpb.Order{Table: "days", Action: &logpb.Order_Drop{Drop: p.ID().Bytes()}})
+			return func() { p.must(p.undo(drop)) }
+		},
+		"in doubt": func(p *planner) func() {
+			p.State.DoubtAll()
+			return func() {}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p, window := threeTiers(t)
+			p.expire("raw", 5*day)
+			p.expire("minutes", 5*day)
+			bringBack := hide(p)
+			p.must(p.Apply(state.EncodeRaise(level.Eight)).Err())
+			bringBack()
+			p.must(p.jobs().Verify())
+			p.equal("the day is due", p.jobs().Table("days").Rollup.InputIndex(window) != 0, true)
+		})
+	}
 }
 
 func TestTheRaiseToEightDoubtsTheWindowsThatAnOldDeleteSpared(t *testing.T) {

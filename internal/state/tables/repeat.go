@@ -45,7 +45,7 @@ func (v *View) Uncounted(table string, later *Tier, files jobs.Lister) iter.Seq[
 	return func(yield func(model.Span) bool) {
 		waiting := slices.Values([]model.Span{model.AllTime()})
 		if r := v.Table(later.Into).Rollup; r != nil && r.Source == table {
-			waiting = r.windows.Dirty().Spans(model.AllTime())
+			waiting = r.windows.Changed(model.AllTime())
 		}
 		for span := range waiting {
 			if rows := v.shown(files, table, span); rows != spans.Nowhere && !yield(later.align(rows)) {

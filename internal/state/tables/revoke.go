@@ -72,6 +72,9 @@ func (s *State) revoke(order *logpb.Order, env jobs.Env) error {
 		record := s.Revocable(index)
 		retention := s.Table(record.Table).Retention
 		s.revert(record, env)
+		if record.HidOldSums {
+			s.remakeUpper(names, env)
+		}
 		if record.Kind == kindDrop { // It has kept every row, whatever retention the name has been given since.
 			retention = nil
 		}

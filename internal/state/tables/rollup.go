@@ -177,7 +177,7 @@ func (s *State) settle(r *Tier, job *logpb.Job, span model.Span, read uint64) []
 
 // deliver makes the windows above a landed stretch dirty. They have waited for as long as it did.
 func (s *State) deliver(r *Tier, made, delivered spans.Stretch, env jobs.Env) {
-	delivered.Since = made.Since
+	delivered.Since, delivered.Precaution = made.Since, made.Precaution
 	for above := range s.RollupsOf(r.Into) {
 		change := delivered
 		owed := made.IsOwed() && !above.Cleared && s.mayHold(above, above.align(made.Span), env.Catalog)

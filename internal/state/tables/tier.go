@@ -163,7 +163,7 @@ func (s *State) freeze(r *Tier, span model.Span, env jobs.Env) {
 		return
 	}
 	s.forfeit(r, span)
-	for _, waiting := range slices.Collect(s.Table(r.Into).Rollup.windows.Dirty().Spans(span)) { // They may have waited for a delete or a correction.
+	for _, waiting := range slices.Collect(s.Table(r.Into).Rollup.windows.Changed(span)) { // They may have waited for a delete or a correction.
 		s.markSurplus(r, waiting, nil)
 	}
 	if owed := s.windowsOf(r).Freeze(span); owed {
@@ -181,8 +181,8 @@ func (s *State) freezeRows(r *Tier, span model.Span, env jobs.Env) {
 // forfeit marks as short the windows of a span that wait for points, here or further down.
 func (s *State) forfeit(r *Tier, span model.Span) {
 	for below := range s.chain(r.Into) {
-		for _, waiting := range slices.Collect(below.windows.Dirty().Within(span)) {
-			s.markShort(r, spans.Clip(waiting.Span, span))
+		for _, waiting := range slices.Collect(below.windows.Changed(span)) {
+			s.markShort(r, waiting)
 		}
 	}
 }

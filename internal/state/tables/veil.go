@@ -202,7 +202,7 @@ func (v *View) outdated(t *Table, span model.Span) []model.Span {
 		if below.Cleared { // It makes nothing, and a delete that cuts its windows must widen or keep them.
 			return nil
 		}
-		for dirty := range below.windows.Dirty().Spans(span) {
+		for dirty := range below.windows.Changed(span) {
 			due.AddAll(t.veiled.Gaps(t.Rollup.align(dirty), t.Rollup.Window))
 		}
 	}
@@ -217,7 +217,7 @@ func (v *View) missedWhileCleared(r *Tier, span model.Span) (missed []model.Span
 			continue
 		}
 		for veiled := range v.Table(below.Source).veiled.Spans(span) {
-			for due := range below.windows.Dirty().Spans(veiled) {
+			for due := range below.windows.Changed(veiled) {
 				missed = append(missed, r.align(due))
 			}
 		}

@@ -156,7 +156,7 @@ func (v *View) WholeUntil(table string, span model.Span, wall int64) (int64, boo
 	stopAt(v.shortWithin(r, r.align(span)))
 	stopAt(v.Table(v.Root(table)).unchecked.Spans(r.align(span)))
 	for below := range v.chain(table) {
-		stopAt(below.windows.Dirty().Spans(r.align(span)))
+		stopAt(v.unsettled(below, r.align(span)))
 	}
 	return max(until, span.Min), true
 }

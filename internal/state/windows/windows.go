@@ -56,6 +56,17 @@ func (r *Record) Size() int64 { return r.size }
 // Dirty windows must be made again. Their source still has all that they ever counted.
 func (r *Record) Dirty() Set { return Set{&r.dirty} }
 
+// Changed yields the parts of a span that are dirty other than as a precaution.
+func (r *Record) Changed(span model.Span) iter.Seq[model.Span] {
+	return func(yield func(model.Span) bool) {
+		for dirty := range r.dirty.Within(span) {
+			if !dirty.Precaution && !yield(spans.Clip(dirty.Span, span)) {
+				return
+			}
+		}
+	}
+}
+
 // Frozen windows are the only record of rows that their source has lost, and are never made again.
 func (r *Record) Frozen() Set { return Set{&r.frozen} }
 
