@@ -168,19 +168,24 @@ func (s *session) tablesOf(ctx context.Context, m *influxql.Measurement, asked p
 }
 
 // tablesIn returns the tables of a SHOW statement, in order. One with no sources is about all of its database.
-func (s *session) tablesIn(ctx context.Context, sources influxql.Sources, database string) (all []string, _ error) {
+func (s *session) tablesIn(ctx context.Context, sources influxql.Sources, database string) ([]string, error) {
 	if len(sources) == 0 {
 		return s.measurements(ctx, place{database: cmp.Or(database, s.database)}, nil)
 	}
+	all, named := map[string]bool{}, 0
 	for _, m := range sources.Measurements() {
 		tables, err := s.tablesOf(ctx, m, s.placeAsked(m, database))
 		if err != nil {
 			return nil, err
 		}
-		all = append(all, tables...)
+		for _, table := range tables {
+			all[table] = true
+		}
+		if named += len(tables); named-len(all) > maxInputs {
+			return nil, model.Refuse(model.Invalid, "the statement's sources repeat tables over %d times", maxInputs)
+		}
 	}
-	slices.Sort(all)
-	return s.onlyStored(ctx, slices.Compact(all))
+	return s.onlyStored(ctx, slices.Sorted(maps.Keys(all)))
 }
 
 // onlyStored returns those of some tables that have rows, in themselves or in a rollup.
