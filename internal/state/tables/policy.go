@@ -192,6 +192,7 @@ func (s *State) startRollup(table string, policy *logpb.Policy, env jobs.Env) {
 		s.markUntraced(table)
 	}
 	r := s.link(table, policy)
+	s.alignVeil(r.Into, env)
 	if s.trusting {
 		s.startTrusting(r, env)
 		return

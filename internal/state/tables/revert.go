@@ -87,6 +87,7 @@ func (s *State) revertDrop(record *logpb.Revocable, env jobs.Env) {
 	if !narrows(t.Origin, was.Origin) {
 		t.Origin = cmp.Or(was.Origin, t.Origin)
 	}
+	s.alignVeil(record.Table, env)
 	if root := s.Root(record.Table); s.Table(root).Schema != nil {
 		s.markUndescribed(root, model.Span{Min: math.MinInt64 + 1, Max: math.MaxInt64}, env) // All time would mean that it has no room.
 	} else if record.WrittenFrom == nil && s.schemasBytes+schemaBytes(was.Schema) <= MaxSchemasBytes {

@@ -161,6 +161,13 @@ func (s *State) replaceRetention(table string, policy *logpb.Policy, env jobs.En
 	return len(t.veiled.Cut(kept)) > 0
 }
 
+// alignVeil is for a table that has just got windows. A veil that ended within one would hide all of its row.
+func (s *State) alignVeil(table string, env jobs.Env) {
+	if !s.asReleased() {
+		s.setRetention(table, s.Table(table).Retention, env)
+	}
+}
+
 // Veils reports whether the table's veil overlaps a span.
 func (t *Table) Veils(span model.Span) bool { return t.veiled.Overlaps(span) }
 
