@@ -109,6 +109,9 @@ func (c *Core) bestSource() *source {
 // A new one is kept for a while: two writers may each name the other as better, and every move sends
 // all open requests again.
 func (c *Core) steer() {
+	if c.awaitsRefusals() {
+		return
+	}
 	c.judgeFeed()
 	for _, s := range c.sources.all {
 		if s.dialing && c.awake-s.dialed >= timers.SecondDial+c.sources.dialTime && c.awake >= s.shunnedUntil {
@@ -123,6 +126,18 @@ func (c *Core) steer() {
 		best.dialing, best.dialed = true, c.awake
 		c.World.Dial(best.Member)
 	}
+}
+
+// awaitsRefusals reports whether the feed has open requests, and a leader that has long confirmed nothing to any writer.
+// Only this source can still refuse those for certain, and no other has more to give, so it may pause for longer.
+func (c *Core) awaitsRefusals() bool {
+	for _, report := range c.reports {
+		if report.Live && report.Staleness < 2*timers.NoLeader {
+			return false
+		}
+	}
+	open := c.requests.Len() > len(c.requests.Waiting())
+	return open && c.news.GetLeader() != "" && c.awake-c.newsAt < timers.NoLeader
 }
 
 // judgeFeed shuns a source that is silent or names no leader.

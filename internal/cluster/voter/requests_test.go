@@ -13,6 +13,22 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
+// A reader that gave up its feed would never hear that writer's refusal.
+func TestAChangeThroughAReaderIsRefusedThoughItsWriterPauses(t *testing.T) {
+	s, _, followers := start(t, sim.Config{Writers: 3, Readers: 1})
+	reader := s.Nodes[3]
+	all(s, func(n *sim.Node) { n.BucketDown = true })
+	followers[0].Crash()
+	s.Run(10 * time.Second)
+	equal(t, "the answer with no pause", model.ReasonOf(s.Commit(reader).Wait().Err), model.NoMajority)
+	change := s.Commit(reader)
+	s.Run(100 * ms)
+	source := reader.Source()
+	source.Pause()
+	s.After(400*ms, source.Resume)
+	change.IsRefused(model.NoMajority)
+}
+
 // Each writer still passes for live, or for the leader.
 func TestAChangeIsRefusedOnceTheMajorityHasMissedAPulse(t *testing.T) {
 	for _, survivor := range []string{"leader", "follower"} {

@@ -45,27 +45,6 @@ func TestAChangeJustAfterTheMajorityIsLostIsRefused(t *testing.T) {
 	known.Bug(t, err, "the outcome is unknown")
 }
 
-// The reader gives up its feed, and so never hears that writer's refusal.
-func TestAChangeThroughAReaderIsRefusedThoughItsWriterPauses(t *testing.T) {
-	s, _, followers := start(t, sim.Config{Writers: 3, Readers: 1})
-	reader := s.Nodes[3]
-	all(s, func(n *sim.Node) { n.BucketDown = true })
-	followers[0].Crash()
-	s.Run(10 * time.Second)
-	equal(t, "the answer with no pause", model.ReasonOf(s.Commit(reader).Wait().Err), model.NoMajority)
-	change := s.Commit(reader)
-	s.Run(100 * ms)
-	source := reader.Source()
-	source.Pause()
-	s.After(400*ms, source.Resume)
-	err := change.Wait().Err
-	equal(t, "it is saved", err == nil, false)
-	if model.ReasonOf(err) == model.NoMajority {
-		err = nil
-	}
-	known.Bug(t, err, "the outcome is unknown")
-}
-
 // How long it takes depends on where the syncs stand at the fault, so only some seeds are late. Each has a ceiling.
 func TestAFailoverAmongDisksThatTakeSecondsKeepsThePromise(t *testing.T) {
 	need.Long(t)
