@@ -189,7 +189,11 @@ func (c *Cluster) checkEdits() {
 	if len(edits) == 0 {
 		return
 	}
-	for _, table := range allTables {
+	tables := allTables
+	if c.mirrored { // Only then do the bulk files have objects.
+		tables = append(slices.Clip(tables), bulkTable)
+	}
+	for _, table := range tables {
 		added, removed := edits.Of(table)
 		for _, file := range added {
 			if body, _, _ := c.store.Get(context.Background(), file.Key); uint64(len(body)) != file.Bytes {
