@@ -71,8 +71,9 @@ func (c *Cluster) checkServing(l *reader) {
 	l.ready = l.ready || waiting == ""
 }
 
-// repeat counts the copies of one append since a time.
+// repeat counts the copies of one append since a time. Those to a process that has ended went with its connections.
 type repeat struct {
+	to     *writer
 	after  model.Position
 	since  time.Duration
 	copies int
@@ -85,8 +86,12 @@ func (c *Cluster) checkRepeats(w *writer, m *raftpb.Message) {
 		return
 	}
 	r, after := w.repeats[m.GetTo()], model.Position{Index: m.GetIndex(), Term: m.GetTerm()}
-	if r.after != after || c.now-r.since > time.Second {
-		r = repeat{after: after, since: c.now}
+	var to *writer
+	if i := slices.IndexFunc(c.Nodes, func(n *Node) bool { return n.writer != nil && n.ID() == m.GetTo() }); i >= 0 {
+		to = c.Nodes[i].writer
+	}
+	if r.after != after || c.now-r.since > time.Second || to != nil && to != r.to {
+		r = repeat{to: to, after: after, since: c.now}
 	}
 	r.copies++
 	if w.repeats[m.GetTo()] = r; r.copies > mostInASecond {
