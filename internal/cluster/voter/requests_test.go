@@ -215,3 +215,11 @@ func TestARetryOfASavedChangeIsAnsweredWithoutTheLog(t *testing.T) {
 		equal(t, "the answer of "+n.Name, s.Send(n, change).Succeeds(2*ms), saved)
 	}
 }
+
+// The writers tell it how far the log goes, and none of that reaches it.
+func TestANodeThatCannotCatchUpRefusesARemovalInTime(t *testing.T) {
+	s, leader, followers := start(t, writers(5))
+	s.Drop(raftpb.MsgApp, leader, followers[0])
+	s.Commit(leader).Succeeds(promptly)
+	s.Remove(followers[0], followers[1].Name).IsRefused(model.Unreachable)
+}
