@@ -38,6 +38,9 @@ func TailWithin(heap int64) Tail {
 // A node that falls off the log must load the whole catalog, and must not end behind the log again.
 const tailStretch = 4
 
+// entryBytes is the memory that an entry takes besides its payload.
+const entryBytes = 128
+
 // logMark says how far the log had been applied at some time.
 type logMark struct {
 	at    time.Duration
@@ -57,6 +60,8 @@ type Log struct {
 	bytes uint64
 	// marks are a second apart. The first is the newest that is no longer recent.
 	marks []logMark
+	// Until awaitedUntil, a follower may be loading a snapshot that this log must continue.
+	awaitedUntil time.Duration
 	// tight is set while the writer has no memory to spare for entries that are only recent.
 	tight bool
 }
@@ -184,6 +189,10 @@ func (l *Log) trim(now time.Duration, applied uint64, needed func(index uint64) 
 	through := first + held/8
 	keptAsRecent := through > aged && !l.tight
 	if within(tailStretch) && (keptAsRecent || needed(through)) {
+		return
+	}
+	// That follower would land behind the log after every snapshot, so the count of entries may use the room that their bytes leave.
+	if now < l.awaitedUntil && held*entryBytes+l.bytes <= tailStretch*(tail.Entries*entryBytes+tail.Bytes) && needed(through) {
 		return
 	}
 	l.bytes -= l.payloadOf(first, through)

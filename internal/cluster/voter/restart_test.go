@@ -230,3 +230,18 @@ func TestARolledBackTailThatDivergesIsNeverCommitted(t *testing.T) {
 	old.BucketDown = false
 	s.AwaitReady(old)
 }
+
+// Each snapshot takes so long to store that the tail has moved on by more entries than it stretches to.
+func TestAWriterWithASlowDiskCatchesUpFromOneSnapshot(t *testing.T) {
+	s, leader, followers := start(t, sim.Config{Writers: 5, Tail: shortTail})
+	slow, fetched := followers[0], s.Reached["fetching a snapshot"]
+	s.Isolate(slow)
+	offerChanges(s, leader, time.Second)
+	slow.Sync = 400 * ms
+	s.Heal()
+	offerChanges(s, leader, 5*time.Second)
+	saved := applied(leader)
+	offerChanges(s, leader, 2*time.Second)
+	equal(t, "it keeps up", applied(slow) >= saved, true)
+	equal(t, "the snapshots that it has fetched", s.Reached["fetching a snapshot"]-fetched, 1)
+}
