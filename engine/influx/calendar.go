@@ -53,7 +53,8 @@ func parseWithCalendar(text string, parameters map[string]any) (*influxql.Query,
 func countCalendarSteps(q *influxql.Query) (count int) {
 	influxql.WalkFunc(q, func(n influxql.Node) {
 		if statement, ok := n.(*influxql.SelectStatement); ok {
-			if every, _ := statement.Clone().GroupByInterval(); (query.Step{Every: every}).Months() > 0 {
+			alone := influxql.SelectStatement{Dimensions: statement.Dimensions} // The statement itself would remember the step.
+			if every, _ := alone.GroupByInterval(); (query.Step{Every: every}).Months() > 0 {
 				count++
 			}
 		}
