@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -36,6 +37,8 @@ type fold struct {
 	// The sums take size bytes for so many stripes, and may take limit.
 	size, stripes, limit atomic.Int64
 	broken, ended        atomic.Bool
+	// reached is the latest instant of the files that it has been given.
+	reached atomic.Int64
 	// striped is set once the sums have proved to be.
 	striped atomic.Pointer[model.StripedFold]
 	// current is the last time at which the sums held every file that was ready to be read.
@@ -69,6 +72,7 @@ func (w *Runner) beginFold(ctx context.Context, folder model.Folder, task model.
 	f.reads.beginCall()
 	f.limit.Store(task.Budget.Memory)
 	f.stripes.Store(model.StripeCount)
+	f.reached.Store(math.MinInt64)
 	f.current.Store(new(f.Runtime.Now()))
 	f.Runtime.NewGroup().Go(func() { f.run(budget.Watch(ctx, f.reads.computing)) }) // As with any call to the executor, nobody waits for it.
 	return f
@@ -88,6 +92,8 @@ func (f *fold) Fit(bytes int64) bool {
 func (f *fold) Striping() (tag string, divisible bool) {
 	return f.task.StripeTag, f.striped.Load() != nil
 }
+
+func (f *fold) Reached(instant int64) bool { return f.reached.Load() >= instant }
 
 func (f *fold) End() {
 	f.stop()
@@ -137,15 +143,10 @@ func (f *fold) step(ctx context.Context) (more bool, err error) {
 		f.current.Store(&began)
 		return false, nil
 	}
-	if !plan.AwaitsMerges(view, f.task) || f.trail.hasWaitedSince(view.Clock().Present().Add(-plan.MergePatience)) {
-		f.trail.losePatience()
-	} else {
-		f.trail.releaseBefore(view.Clock().Present().Add(-plan.Patience(view, f.task)))
-	}
-	ready := f.trail.takeReady()
+	ready := f.takeReady(view, awaits)
 	rested, outdated := !awaits && !began.Before(f.rested), f.updatedFor != f.changed
 	switch {
-	case f.trail.astray && !rested:
+	case f.trail.astray && (!rested || f.awaitsRevision(view)):
 	case f.trail.astray, striped && rested && began.Sub(f.updated) >= updatePause && (outdated || sums.Stripes() < model.StripeCount):
 		err = f.call(func() error { return f.update(ctx, view) })
 	case len(ready) > 0:
@@ -163,6 +164,35 @@ func (f *fold) step(ctx context.Context) (more bool, err error) {
 		f.current.Store(&began)
 	}
 	return more, nil
+}
+
+// takeReady returns the unread files that are worth reading now. Any other is soon to be merged, or made again.
+func (f *fold) takeReady(view *state.View, awaits bool) []model.File {
+	if !plan.AwaitsMerges(view, f.task) || f.trail.hasWaitedSince(view.Clock().Present().Add(-plan.MergePatience)) {
+		f.trail.losePatience()
+	} else {
+		f.trail.releaseBefore(view.Clock().Present().Add(-plan.Patience(view, f.task)))
+	}
+	for _, file := range f.trail.unread {
+		if !awaits && plan.AwaitsRevision(view, file) {
+			f.trail.withheld[file.ID] = true
+		}
+	}
+	ready := f.trail.takeReady()
+	for _, file := range ready {
+		f.reached.Store(max(f.reached.Load(), file.Span.Max))
+	}
+	return ready
+}
+
+// awaitsRevision reports whether any of the window's files is soon to be replaced. A count of them all would then be in vain.
+func (f *fold) awaitsRevision(view *state.View) bool {
+	for file := range view.ForPlanning().Files(f.trail.of) {
+		if plan.AwaitsRevision(view, file) {
+			return true
+		}
+	}
+	return false
 }
 
 // account has what the sums have gained counted among the memory of all folds, and drops what then exceeds their share.

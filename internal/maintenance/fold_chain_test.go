@@ -97,3 +97,45 @@ func TestTiersThatAreMadeAheadEndWithTheSumOfTheRawTable(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { scenario(t, run.play) })
 	}
 }
+
+// Points come for windows that have landed, while the lead moves. Those of a new turbine are added, and the others revise.
+func TestTiersWhosePointsComeLateEndWithTheSumOfTheRawTable(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				random := rand.New(rand.NewPCG(seed, 0))
+				c.keepsTags = true
+				for i, into := range threeTiers {
+					c.rollUp(append([]string{"raw"}, threeTiers...)[i], into, 4*time.Second<<(2*i))
+				}
+				executor := using(addingToy{foldingToy{size: 32 << 20}})
+				writers := []*node{c.elect(adding, executor, atRealisticSpeed), c.writer("heir", adding, executor, atRealisticSpeed)}
+				// Each turbine has one point, since the toy does not add up two rows of a series.
+				var times []time.Duration
+				for i := 0; time.Since(epoch) < 70*time.Second; i++ {
+					times = append(times, max(time.Since(epoch)-time.Duration(random.Int64N(int64(30*time.Second)))>>random.IntN(4), 0))
+					earlier := max(i-random.IntN(20), 0)
+					switch random.IntN(30) {
+					case 0:
+						writers[0].stop()
+						<-writers[0].done
+						writers[0], writers[1] = writers[1].lead(), writers[0]
+					case 1:
+						c.delete("raw", model.AllTime(), fmt.Sprint(earlier))
+					case 2, 3, 4, 5, 6, 7, 8, 9:
+						c.write("raw", point(times[earlier], fmt.Sprint(earlier), i))
+					default:
+						c.write("raw", point(times[i], fmt.Sprint(i), i))
+					}
+					time.Sleep(time.Duration(random.Int64N(int64(5*time.Second))) >> random.IntN(5))
+				}
+				sleepUntil(140 * time.Second)
+				for _, tier := range threeTiers {
+					c.equal("the sum of "+tier, total(c.values(tier)), total(c.values("raw")))
+				}
+			})
+		})
+	}
+}

@@ -1,13 +1,10 @@
 package maintenance
 
 import (
-	"fmt"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
@@ -30,24 +27,6 @@ func TestALeaderThatIngestBuriesIsBehindOnceItsWindowIsLate(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		noticed := aRollup.done(c) || w.moved() > 0 || leader.whyBehind() != ""
 		known.Bug(t, unless(noticed, "the window is 10 s late, and its leader is not behind"), "is not behind")
-	})
-}
-
-func TestGatewaysThatCatchUpOneByOneCostAWindowFewRevisions(t *testing.T) {
-	scenario(t, func(c *cluster) {
-		const gateways = 12
-		slow := streamingToy{during: func([]model.File, model.Budget) { time.Sleep(300 * time.Millisecond) }}
-		c.rollUp("raw", "sums", time.Minute)
-		c.elect(using(slow))
-		c.write("raw", point(0, strings.Repeat("a", 1<<20), 1))
-		sleepUntil(time.Minute + 2*time.Second)
-		for i := range gateways {
-			c.write("raw", point(0, fmt.Sprint(i), 1))
-			time.Sleep(2 * time.Second)
-		}
-		c.until("the last revision", time.Minute, func() bool { return total(c.values("sums")) == 1+gateways })
-		runs := len(c.runs(jobs.Rollup))
-		known.Bug(t, unless(runs <= 3, fmt.Sprintf("the window was made %d times", runs)), "the window was made")
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -85,12 +86,73 @@ func TestAStreamOfLatePostsRevisesACostlyWindowOnlyNowAndThen(t *testing.T) {
 					c.write("raw", point(0, fmt.Sprint(i), 1))
 					time.Sleep(200 * time.Millisecond)
 				}
-				c.equal("runs in 30 s: the first, and a revision every 9 s", len(c.runs(jobs.Rollup)), 5)
-				c.until("the last revision", 2*time.Second, func() bool { return len(c.runs(jobs.Rollup)) == 6 })
+				c.equal("runs in 30 s: the first, and one revision", len(c.runs(jobs.Rollup)), 2)
+				c.until("the last revision", 2500*time.Millisecond, func() bool { return len(c.runs(jobs.Rollup)) == 3 })
 				c.equal("the sum", total(c.values("sums")), 1+posts)
 			})
 		})
 	}
+}
+
+func TestGatewaysThatCatchUpOneByOneCostAWindowFewRevisions(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		const gateways = 12
+		slow := streamingToy{during: func([]model.File, model.Budget) { time.Sleep(300 * time.Millisecond) }}
+		c.rollUp("raw", "sums", time.Minute)
+		c.elect(using(slow))
+		c.write("raw", point(0, strings.Repeat("a", 1<<20), 1))
+		sleepUntil(time.Minute + 2*time.Second)
+		for i := range gateways {
+			c.write("raw", point(0, fmt.Sprint(i), 1))
+			time.Sleep(2 * time.Second)
+		}
+		c.until("the last revision", 2*time.Second, func() bool { return total(c.values("sums")) == 1+gateways })
+		c.equal("runs: the first, and one each for the first and the last late post", len(c.runs(jobs.Rollup)), 3)
+	})
+}
+
+func TestAMinuteWhosePostsKeepComingCostsTheFoldAboveNoRecount(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		const minutes, posts = 5, 25
+		var begun atomic.Int64
+		folding := func(n *node) { n.executor, n.foldsAll = foldingToy{size: 16 << 20}, true }
+		c.rollUp("raw", "minutes", time.Minute)
+		c.rollUp("minutes", "sums", minutes*time.Minute)
+		c.elect(folding)
+		follower := c.writer("follower", folding, using(foldingToy{begun: &begun}))
+		for minute := range time.Duration(minutes - 2) {
+			sleepUntil(minute * time.Minute)
+			c.write("raw", point(minute*time.Minute, "a", 1))
+		}
+		sleepUntil((minutes-2)*time.Minute + time.Second)
+		for i := range posts {
+			c.write("raw", point((minutes-3)*time.Minute, fmt.Sprint(i), 1))
+			time.Sleep(2 * time.Second)
+		}
+		sleepUntil(minutes*time.Minute - time.Second)
+		c.equal("its folds: one for each minute, and one above", begun.Load(), int64(minutes-2+1))
+		c.equal("its reads of the minutes", len(follower.answers("range data/minutes")), minutes-2)
+		c.equal("its reads of the points, which are those that came in time", len(follower.answers("range data/raw")), minutes-2)
+		c.awaitSum(minutes - 2 + posts)
+	})
+}
+
+func TestLatePointsAreAddedOnceTheFoldAboveHasTheirMinute(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.rollUp("raw", "minutes", time.Minute)
+		c.rollUp("minutes", "sums", 3*time.Minute)
+		leader := c.elect(adding, using(addingToy{foldingToy{size: 32 << 20}}))
+		c.write("raw", point(0, "a", 1))
+		sleepUntil(time.Minute + 45*time.Second)
+		c.write("raw", point(0, "b", 1), point(0, "c", 1), point(0, "d", 1))
+		sleepUntil(2 * time.Minute)
+		c.equal("the minute's files", len(c.files("minutes")), 2)
+		sleepUntil(3 * time.Minute)
+		c.awaitSum(4)
+		if reads := len(leader.answers("range data/minutes")); reads > 2 {
+			t.Errorf("%d reads for 2 files", reads)
+		}
+	})
 }
 
 func TestAMinuteThatIsRevisedLateCostsTheFoldAboveNoRecount(t *testing.T) {

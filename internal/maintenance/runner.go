@@ -58,6 +58,8 @@ func NewRunner(deps Deps) *Runner {
 	return w
 }
 
+func (w *Runner) leads() bool { return w.terms.Load() > 0 }
+
 // Executing reports whether a call to the executor is under way.
 func (w *Runner) Executing() bool { return w.calls.awaited.Load() > 0 }
 

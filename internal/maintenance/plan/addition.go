@@ -53,10 +53,11 @@ func (r *rollupTurn) additionTo(span model.Span) *Job {
 }
 
 // mostLate is zero unless a window still has its fold. That has summed the late points already, and has only to encode its
-// rows, which takes about as long as an addition of half as many.
+// rows, which takes about as long as an addition of half as many. But new rows would make a fold above that has the old ones
+// count all of its windows again, on every writer that folds.
 func (r *rollupTurn) mostLate(span model.Span) (rows uint64) {
 	isItsFold := func(f FoldedWindow) bool { return f.span == span && f.Fold != nil && f.Fold.Size() >= costlySums }
-	if !slices.ContainsFunc(r.folds.of(r.view, r.rollup, r.wall()), isItsFold) {
+	if !slices.ContainsFunc(r.folds.of(r.view, r.rollup, r.wall()), isItsFold) || r.folds.haveSummed(r.table, span) {
 		return 0
 	}
 	for file := range r.files(r.name, span) {

@@ -149,3 +149,16 @@ func Settling(view *state.View, task model.RollupTask) bool {
 	closed := spans.Plus(wall, -below.Delay)
 	return closed-spans.Window(closed, below.Window).Min < rest
 }
+
+// AwaitsRevision reports whether a file is a rollup's, and is likely to be replaced soon: its windows have changed, or it
+// has only just been made for late points. A fold that summed it now might have to count all of its windows again, since a value
+// cannot be taken out of a minimum.
+func AwaitsRevision(view *state.View, file model.File) bool {
+	r := view.Jobs().Table(file.Table).Rollup
+	if !r.Active() {
+		return false
+	}
+	made, due := file.ID.Timestamp(), spans.Plus(spans.Window(file.Span.Max, r.Window).Max, r.Delay)
+	late := made.Add(-leastQuiet).UnixNano() > due
+	return r.InputIndex(file.Span) != 0 || late && view.Clock().Present().Sub(made) < 2*leastQuiet
+}

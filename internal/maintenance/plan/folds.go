@@ -19,7 +19,7 @@ const (
 	// A window with fewer files and bytes than these is read in about one round trip when it is due.
 	foldFiles = 16
 	foldBytes = 1 << 20
-	// A fold is kept for late points for one more window, and at least for leastLinger.
+	// A leader keeps a fold for late points for one more window, and at least for leastLinger.
 	leastLinger = time.Minute
 )
 
@@ -33,6 +33,8 @@ type Fold interface {
 	Fit(bytes int64) bool
 	// Striping returns the tag for its jobs, and whether one may take only some of the stripes.
 	Striping() (tag string, divisible bool)
+	// Reached reports whether it has been given a file that ends at an instant or later.
+	Reached(instant int64) bool
 	End()
 }
 
@@ -42,6 +44,8 @@ type Folding struct {
 	Begin func(task model.RollupTask) Fold
 	// Account has the memory of all folds.
 	Account model.Cache
+	// Leads reports whether this writer does. Only a leader makes windows again, so no other keeps a fold for late points.
+	Leads func() bool
 	// All has every window folded, however small.
 	All bool
 }
@@ -165,6 +169,15 @@ func copyWindows(windows []*FoldedWindow) (copies []FoldedWindow) {
 	return copies
 }
 
+// haveSummed reports whether the fold of a window that has yet to land may hold the rows of a table's span.
+func (s *Folds) haveSummed(t *tables.Table, span model.Span) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(s.all, func(w *FoldedWindow) bool {
+		return slices.Contains(t.Targets, w.target) && w.span.Overlaps(span) && !w.Landed && w.Fold != nil && w.Fold.Reached(span.Min)
+	})
+}
+
 // giveUp ends a fold whose job has failed.
 func (s *Folds) giveUp(fold Fold) {
 	s.mu.Lock()
@@ -235,7 +248,7 @@ func (s *Folds) shareMemory(view *state.View) {
 		if !w.Landed || w.limit > allowed-memory {
 			w.limit = allowed - memory
 		}
-		if w.Fold != nil && w.Fold.Fit(w.limit) && (!w.Landed || w.Fold.Stripes() > 0) {
+		if w.Fold != nil && w.Fold.Fit(w.limit) && (!w.Landed || w.Fold.Stripes() > 0 && s.folding.Leads()) {
 			memory += min(w.Fold.Size(), w.limit)
 			held += w.Fold.Size() // It drops what is too much only between its calls.
 		} else {

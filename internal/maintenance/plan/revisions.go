@@ -12,13 +12,13 @@ const (
 	// A revision is costly if it reads so many bytes, or is made from sums of so many. The time of a smaller one is that
 	// of its round trips, which other work does not need.
 	costlyInputs, costlySums = 1 << 20, 16 << 20
-	// While its points keep coming, a window rests for revisionRest times as long as its revision took, or for mostRest.
-	revisionRest = 8
-	mostRest     = 30 * time.Second
+	// A gateway that catches up posts again within leastQuiet. While its points keep coming, a window rests for mostRest.
+	// A job's own time is no measure of its cost, since it uses every core and each table has its own.
+	leastQuiet, mostRest = 3 * time.Second, 30 * time.Second
 )
 
-// revision is a costly job that makes windows again. If they change once more before it has been over for as long as it
-// took, they are left alone until they have been quiet for that long.
+// revision is a costly job that makes windows again. If they change once more during it or soon after, they are left
+// alone until they have been quiet for leastQuiet, and for as long as it took.
 //
 // Gateways that have fallen behind send a window's points long after it is due. Making it again for each of their
 // posts would take the cores that they need to catch up, for rows that are outdated before they land.
@@ -32,11 +32,11 @@ type revision struct {
 
 // lapses returns when a revision that has ended is forgotten.
 func (v *revision) lapses() time.Duration {
-	took, quietFrom := v.ended-v.began, v.ended
+	quietFrom := v.ended
 	if v.outdated {
 		quietFrom = v.changed
 	}
-	return min(quietFrom+took, v.ended+min(revisionRest*took, mostRest))
+	return min(quietFrom+max(v.ended-v.began, leastQuiet), v.ended+mostRest)
 }
 
 // offerPaced is offer, and remembers the job if it is a costly revision.
@@ -46,10 +46,11 @@ func (r *rollupTurn) offerPaced(job *Job, costly bool) bool {
 	}
 	if span := spans.Of(job.Record); costly && hasFiles(r.view, r.name, span) {
 		v, ended := &revision{span: span, input: r.rollup.InputIndex(span), running: true, began: r.now}, job.ended
-		r.revisions = append(r.revisions, v)
+		lane := r.rollupLane
+		lane.revisions = append(lane.revisions, v)
 		job.ended = func(outcome Outcome, now time.Duration) {
-			if v.running, v.ended = false, now; outcome != Landed {
-				v.began = now // Only work that has landed earns a rest.
+			if v.running, v.ended = false, now; outcome != Landed { // Only work that has landed earns a rest.
+				lane.revisions = slices.DeleteFunc(lane.revisions, func(other *revision) bool { return other == v })
 			}
 			ended(outcome, now)
 		}
