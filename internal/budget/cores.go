@@ -100,6 +100,8 @@ func (q *queue) Acquire(ctx context.Context) (release func(), err error) {
 		q = q.queueOf(standby)
 	}
 	q.brake.pass(turnBytes)
+	stopwatch, _ := ctx.Value(stopwatchKey{}).(*Stopwatch)
+	stopwatch.count(1)
 	granted := make(chan struct{})
 	q.mu.Lock()
 	if len(q.waiters) == 0 {
@@ -109,10 +111,14 @@ func (q *queue) Acquire(ctx context.Context) (release func(), err error) {
 	q.dispatch()
 	q.mu.Unlock()
 	if !q.await(ctx, granted) && q.withdraw(granted) {
+		stopwatch.count(-1)
 		return nil, context.Cause(ctx)
 	}
 	began := time.Now()
-	return func() { q.release(time.Since(began)) }, nil
+	return func() {
+		q.release(time.Since(began))
+		stopwatch.count(-1)
+	}, nil
 }
 
 // withdraw reports false if the waiter was granted first.

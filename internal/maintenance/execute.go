@@ -32,6 +32,8 @@ type calls struct {
 	all       int
 	// awaited counts the others.
 	awaited atomic.Int64
+	// folds and jobs hold those that live windows wait for.
+	folds, jobs timedCalls
 }
 
 func newCalls() *calls { return &calls{abandoned: make(map[string]int)} }
@@ -85,6 +87,11 @@ func (w *worker) execute(ctx context.Context, c call, do executorCall) (made, mo
 	defer cancel()
 	w.calls.awaited.Add(1)
 	defer w.calls.awaited.Add(-1)
+	if c.live {
+		var end func() time.Duration
+		ctx, end = w.calls.jobs.begin(ctx, 0)
+		defer end()
+	}
 	step := w.progress.beginCall(c.job, cancel)
 	defer step.end()
 	step.allow(timeFor(c.holds))

@@ -58,6 +58,8 @@ type fold struct {
 	changed, updatedFor time.Time
 	// updated is when the last update ended. The next may begin at rested.
 	updated, rested time.Time
+	// quickest is the least time that a call has had at the cores since the sums were last begun.
+	quickest time.Duration
 	// draftedFor is the change that the outputs were last drafted for, and awaited what the sums hold of an open job.
 	draftedFor time.Time
 	awaited    *coming
@@ -148,9 +150,9 @@ func (f *fold) step(ctx context.Context) (more bool, err error) {
 	switch {
 	case f.trail.astray && (!rested || f.awaitsRevision(view)):
 	case f.trail.astray, striped && rested && began.Sub(f.updated) >= updatePause && (outdated || sums.Stripes() < model.StripeCount):
-		err = f.call(func() error { return f.update(ctx, view) })
+		err = f.sum(ctx, view, func(ctx context.Context) error { return f.update(ctx, view) })
 	case len(ready) > 0:
-		more, err = awaits, f.call(func() error { return f.trail.fold.Add(ctx, &f.reads, f.owned(ready)...) })
+		more, err = awaits, f.sum(ctx, view, func(ctx context.Context) error { return f.trail.fold.Add(ctx, &f.reads, f.owned(ready)...) })
 	default:
 		more, err = f.draft(ctx, view)
 	}
@@ -267,6 +269,7 @@ func eventsAfter(replica Replica, table string, index uint64, to *state.View) (e
 
 func (f *fold) start(view *state.View) {
 	f.closeSums()
+	f.quickest = math.MaxInt64
 	of := model.Selection{Table: f.task.Table, Span: f.task.Span}
 	f.trail, f.changed = newTrail(f.folder.BeginFold(f.task), of, view, plan.AwaitsMerges(view, f.task)), f.Runtime.Now()
 	if sums, striped := f.trail.fold.(model.StripedFold); striped {

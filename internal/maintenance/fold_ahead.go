@@ -94,7 +94,7 @@ func (f *fold) takeComing(view *state.View) bool {
 // draft has a little of the window's outputs encoded, if its job will soon want them. It reports whether there is more to do.
 func (f *fold) draft(ctx context.Context, view *state.View) (more bool, err error) {
 	sums, drafts := f.trail.fold.(model.DraftingFold)
-	if !drafts || !f.runner.leads() || f.draftedFor.Equal(f.changed) {
+	if !drafts || !f.runner.Leads() || f.draftedFor.Equal(f.changed) {
 		return false, nil
 	}
 	if f.awaited == nil && (f.Runtime.Now().Sub(f.changed) < draftQuiet || !plan.IsFirstDueWithin(view, f.task, draftLead)) {

@@ -28,7 +28,7 @@ func (w *Runner) newFolds() *plan.Folds {
 	}
 	return plan.NewFolds(plan.Folding{
 		All:   deps.FoldsAll,
-		Leads: w.leads,
+		Leads: w.Leads,
 		// KeepFolds asks the account at each tick, which is soon enough for folds to give way.
 		Account: deps.Resources.Cache(model.FoldMemory, func() {}),
 		Begin: func(task model.RollupTask) plan.Fold {
@@ -40,7 +40,7 @@ func (w *Runner) newFolds() *plan.Folds {
 	})
 }
 
-func (w *Runner) folding(ctx context.Context) context.Context { return budget.Folding(ctx, w.leads) }
+func (w *Runner) folding(ctx context.Context) context.Context { return budget.Folding(ctx, w.Leads) }
 
 // KeepFolds has the busy windows summed as they fill, until ctx ends. A writer must run it whether or not it leads, so
 // that an heir begins its term with the sums that the last one had. It only reads, and belongs to no term's progress: a follower whose
@@ -55,11 +55,12 @@ func (w *Runner) KeepFolds(ctx context.Context) error {
 		if err != nil {
 			break
 		}
-		if w.deps.FoldsAll || w.deps.Heir == nil || w.deps.Heir() || w.leads() {
+		if w.deps.FoldsAll || w.deps.Heir == nil || w.deps.Heir() || w.Leads() {
 			w.folds.Follow(view)
 		} else {
 			w.folds.Rest()
 		}
+		w.warm.Store(len(w.folds.Windows()) > 0)
 		if w.deps.Warmth != nil {
 			w.deps.Warmth(w.warmth())
 		}

@@ -7,28 +7,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
-	"github.com/tidewell-grid/keelson/model"
 )
-
-// The followers have their cores to themselves, and would make the window in half a second.
-func TestALeaderThatIngestBuriesIsBehindOnceItsWindowIsLate(t *testing.T) {
-	scenario(t, func(c *cluster) {
-		computing := func(n *node) { n.executor = computingOn(n, 50) }
-		w, nodes := c.newWriters(computing, computing, computing)
-		leader := nodes[0]
-		for range 80 {
-			go func() {
-				for leader.compute(c.ctx, model.IngestWork, time.Second) == nil {
-					continue
-				}
-			}()
-		}
-		c.dueWindow()
-		time.Sleep(10 * time.Second)
-		noticed := aRollup.done(c) || w.moved() > 0 || leader.whyBehind() != ""
-		known.Bug(t, unless(noticed, "the window is 10 s late, and its leader is not behind"), "is not behind")
-	})
-}
 
 // The bucket takes no write until it has had a delete.
 func TestAFullBucketGetsADelete(t *testing.T) {

@@ -31,6 +31,7 @@ const (
 type Runner struct {
 	deps   Deps
 	probed atomic.Bool
+	warm   atomic.Bool
 	calls  *calls
 	// terms counts the calls of Lead that are under way.
 	terms atomic.Int64
@@ -58,7 +59,8 @@ func NewRunner(deps Deps) *Runner {
 	return w
 }
 
-func (w *Runner) leads() bool { return w.terms.Load() > 0 }
+// Leads reports whether a call of Lead is under way.
+func (w *Runner) Leads() bool { return w.terms.Load() > 0 }
 
 // Executing reports whether a call to the executor is under way.
 func (w *Runner) Executing() bool { return w.calls.awaited.Load() > 0 }

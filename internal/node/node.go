@@ -246,6 +246,12 @@ func (n *Node) Overloaded() bool {
 	return w != nil && w.overloaded.Load()
 }
 
+// RollupsLag reports whether this writer should take fewer points, so that the leader's rollups catch up.
+func (n *Node) RollupsLag() bool {
+	w := n.writer.Load()
+	return w != nil && w.rollupsLag.Load()
+}
+
 // Wall returns the cluster's time by this writer's corrected clock, if it knows that.
 func (n *Node) Wall() (_ time.Time, known bool) {
 	now, wall := n.cfg.Runtime.Now(), n.cfg.Runtime.Wall()

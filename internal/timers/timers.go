@@ -20,6 +20,8 @@ const (
 	Pulse = 50 * ms
 	// Clock is how often a leader puts the time into the log. So there is always something to save.
 	Clock = 250 * ms
+	// A leader takes fewer points once its live work has been at the cores for Buried, and all writers do once its folds lag by FoldsBehind.
+	Buried, FoldsBehind = 1500 * ms, 3000 * ms
 	// Retry is when a request that failed, or that Raft dropped without a word, is made again.
 	Retry = 100 * ms
 	// Witness is how often a writer writes its witness to the bucket.

@@ -49,6 +49,7 @@ type Node[I Ingest, Q api.QueryServiceHandler, E Executor] struct {
 	Rules    model.Policy
 	Expired  sync.Map // tables that keep nothing
 	Shedding bool
+	Lagging  atomic.Bool
 	AtLevel  int
 	// Unversioned gives a write no version, so that its file is as the first three releases wrote them.
 	Unversioned bool
@@ -170,6 +171,9 @@ func (n *Node[I, Q, E]) Folder() string { return "cluster/" }
 
 // Overloaded implements host.Catalog.
 func (n *Node[I, Q, E]) Overloaded() bool { return n.Shedding }
+
+// RollupsLag implements host.Catalog.
+func (n *Node[I, Q, E]) RollupsLag() bool { return n.Lagging.Load() }
 
 // Level implements host.Catalog.
 func (n *Node[I, Q, E]) Level() int { return n.AtLevel }

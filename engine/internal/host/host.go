@@ -33,6 +33,7 @@ type Catalog interface {
 	Get(ctx context.Context, key string, fresh model.Freshness) (model.Value, error)
 	CompareAndSet(ctx context.Context, key string, version uint64, value []byte) (index uint64, err error)
 	Overloaded() bool
+	RollupsLag() bool
 	Level() int
 	Now() time.Time
 	Wall() (time.Time, bool)

@@ -78,6 +78,9 @@ func (in *Service) write(w http.ResponseWriter, r *http.Request, o options) (err
 	if policy := in.catalog.Policy(""); policy.Stale {
 		return errors.New("nothing was written: this writer has not caught up with a majority of the writers" + policy.StaleNote)
 	}
+	if in.catalog.RollupsLag() {
+		in.room.giveWay()
+	}
 	admitted, err := in.room.admit(senderOf(r), requestBytes+min(max(r.ContentLength, 0), maxBodyBytes))
 	if err != nil {
 		return err

@@ -209,6 +209,14 @@ func (r *room) charge(t *ticket, bytes int64) {
 	t.charged = bytes
 }
 
+// giveWay narrows the room to its least, since rollups come before ingest. Light senders still have their places, and the
+// writes that follow widen it again.
+func (r *room) giveWay() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.bound.shrink(time.Now(), leastRoom)
+}
+
 // forget lifts the bound.
 func (r *room) forget() {
 	r.mu.Lock()

@@ -110,3 +110,29 @@ func TestBurstsThatTheCoresHaveTheTimeForAreNotRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestWhileRollupsLagAFloodGivesWayAndALightSenderDoesNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := onTwoCores(t)
+		var between, flood, light, after agents
+		between.offerFull(t, n, fitTheCores*9/10, 1, "m")
+		n.Lagging.Store(true)
+		light.Go(func() {
+			for range 10 {
+				light.try(t, n, "other f=1 1\n")
+				time.Sleep(100 * time.Millisecond)
+			}
+		})
+		flood.offerFull(t, n, fitTheCores*9/10, 1, "m")
+		n.Lagging.Store(false)
+		between.offerFull(t, n, fitTheCores*9/10, 1, "m")
+		after.offerFull(t, n, fitTheCores*9/10, 1, "m")
+		between.Wait()
+		flood.Wait()
+		light.Wait()
+		after.Wait()
+		if saved := flood.saved.Load(); saved == 0 || saved > int64(fitTheCores/2) || light.saved.Load() != 10 || after.refused.Load() > 0 {
+			t.Errorf("the flood: %v; the light sender: %v; a second afterwards: %v", &flood, &light, &after)
+		}
+	})
+}

@@ -27,6 +27,8 @@ type results struct {
 	stuck, unheard bool
 	// full is set while the catalog fills its memory, and a majority has room.
 	full bool
+	// foldLag is the worst that its folds have lately lagged for want of cores.
+	foldLag time.Duration
 	// behind is set while maintenance that is due fails, or any would.
 	behind bool
 	// outdone names the follower whose pass it could not match, and that pass.
@@ -130,6 +132,7 @@ var failings = [...]failing{
 	{name: "disk", mild: true, confirm: timers.Confirm, fails: disk.sickens, better: quickerDisk},
 	{name: "cpu", mild: true, confirm: timers.Confirm, fails: cpu.sickens, better: cpu.eased},
 	{name: "load", mild: true, confirm: timers.Confirm, fails: load.sickens, better: load.eased},
+	{name: "rollups", mild: true, confirm: confirmLag, fails: func(r results) bool { return r.foldLag >= timers.FoldsBehind }, better: keepsUp},
 }
 
 // outdoes reports whether a candidate has a pass that the leader could not match. A trial says nothing of its disk.

@@ -4,12 +4,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/timers"
 )
 
 // A writer is an heir once it has ranked high for heirAfter, and until heirFor after it last did. So noise in the ranks
 // makes more heirs, and never has them take turns at getting ready.
 const heirAfter, heirFor = time.Second, 5 * time.Minute
+
+// One that ranks high only by the others' strain must do so for heirByStrainAfter. Folding strains a writer, so when cores
+// are short it would only add its own folds to theirs.
+const heirByStrainAfter = time.Minute
 
 // heirWhileFew is how long a writer stays an heir that was one only because there were few voters.
 const heirWhileFew = 3 * heirAfter
@@ -39,16 +44,25 @@ func (p *Policy) judgeHeirship(o *Observation) {
 		return
 	}
 	h.looked = o.Now
-	ranksHigh := func(o *Observation) bool {
-		ranked := p.rank(o)
-		return slices.ContainsFunc(ranked[:min(heirs, len(ranked))], func(c candidate) bool { return c.ID == o.Self.ID })
+	ranksHigh := func(order func(a, b candidate) int) bool {
+		return slices.ContainsFunc([]*Observation{o, grownUp(*o)}, func(o *Observation) bool {
+			ranked := slices.SortedFunc(slices.Values(p.rank(o)), order)
+			return slices.ContainsFunc(ranked[:min(heirs, len(ranked))], func(c candidate) bool { return c.ID == o.Self.ID })
+		})
 	}
-	switch {
-	case o.Leader == 0 || !ranksHigh(o) && !ranksHigh(grownUp(*o)):
+	switch held := o.Now - h.low; {
+	case o.Leader == 0 || !ranksHigh(byRank):
 		h.low = o.Now
-	case o.Now-h.low >= heirAfter:
+	case held >= heirByStrainAfter, held >= heirAfter && ranksHigh(byRankUnstrained):
 		h.until = o.Now + heirFor
 	}
+}
+
+// byRankUnstrained is the order that would hold if no writer were short of anything.
+func byRankUnstrained(a, b candidate) int {
+	a.health, a.shared, a.lagging = roster.Health{}, roster.Health{}, false
+	b.health, b.shared, b.lagging = roster.Health{}, roster.Health{}, false
+	return byRank(a, b)
 }
 
 // grownUp returns what will be seen once no writer is young. One that will then rank high must get ready beforehand.

@@ -1,12 +1,10 @@
 package lead
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/timers"
 )
 
@@ -75,6 +73,7 @@ func TestHeirsFollowTheRanksAndIgnoreTheirNoise(t *testing.T) {
 	}{
 		{2, heirAfter / 2, []uint64{2, 3}},
 		{0, time.Minute, []uint64{2, 3}},
+		{2, heirByStrainAfter - heirAfter, []uint64{2, 3}},
 		{2, 2 * heirAfter, []uint64{2, 3, 4}},
 		{2, heirFor, []uint64{3, 4}},
 	} {
@@ -105,9 +104,36 @@ func TestAPassingSlowdownLeavesNoMoreHeirs(t *testing.T) {
 		s.heirsAfter(5 * time.Second)
 		s.followers = newSuccession(5).followers
 	}
-	var wrong error
-	if after := s.heirsAfter(20 * time.Second); len(after) > len(before) {
-		wrong = fmt.Errorf("the heirs were %v, and have grown to %v", before, after)
+	if after := s.heirsAfter(20 * time.Second); !slices.Equal(after, before) {
+		t.Errorf("the heirs were %v, and are now %v", before, after)
 	}
-	known.Bug(t, wrong, "have grown")
+}
+
+func TestAnHeirThatIsGoneIsReplacedAtOnce(t *testing.T) {
+	s := newSuccession(5)
+	s.heirsAfter(time.Minute)
+	s.followers[0].Live = false
+	if got := s.heirsAfter(2 * heirAfter); !slices.Contains(got, 4) {
+		t.Errorf("the heirs are %v", got)
+	}
+}
+
+func warm(p *pulse) { p.Warm = true }
+
+func TestAFormerLeaderThatIsWarmSparesAnotherWriterItsFolds(t *testing.T) {
+	s := newSuccession(5)
+	s.followers[2], s.followers[3] = follower(4, health{}, warm), follower(5, health{}, warm)
+	s.followers[3].Led = 7
+	if got, want := s.heirsAfter(time.Hour/6), []uint64{4, 5}; !slices.Equal(got, want) {
+		t.Errorf("the heirs are %v, and not %v", got, want)
+	}
+}
+
+func TestAnElectionPrefersAWarmWriterUnlessThatIsSick(t *testing.T) {
+	for strain, want := range map[float64]uint64{0: 3, 0.7: 3, 1: 2} {
+		p, o := leading(follower(2, health{}), follower(3, health{CPU: strain}, warm))
+		if got := p.rank(o)[0].ID; got != want {
+			t.Errorf("with a strain of %v on the warm writer, %d is first", strain, got)
+		}
+	}
 }

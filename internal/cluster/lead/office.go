@@ -153,7 +153,7 @@ func (p *Policy) lead(o *Observation, elapsed time.Duration) []Action {
 		t.answerTrip = timers.MaxRoundTrip // Links that have just slowed are measured only by their first answer.
 	}
 	r := &t.results
-	r.full = o.aloneFull(o.Self)
+	r.full, r.foldLag = o.aloneFull(o.Self), p.folds.peak
 	r.Health, r.stalled = p.Present, p.stalled
 	r.noBucket, r.usualCall, r.usualBucket, r.peakBucket = p.BucketInDoubt(), p.usualCall, bucket.median(o), p.peak.Bucket
 	if r.behind = t.workFails || r.noBucket && p.bucketWait >= cutOffAfter; !r.behind {

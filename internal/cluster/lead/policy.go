@@ -130,6 +130,7 @@ type Policy struct {
 	memory   memory
 	padding  padding
 	heirship heirship
+	folds    folds
 	// office is nil unless this writer leads.
 	office *office
 
@@ -190,6 +191,7 @@ func (p *Policy) Decide(o *Observation) []Action {
 	}
 	p.planChores(o, leader)
 	p.judgeHeirship(o)
+	p.folds.leaderLag = time.Duration(leader.GetFoldLag())
 	switch {
 	case p.office != nil:
 		return p.lead(o, elapsed)
@@ -238,6 +240,7 @@ func (p *Policy) Report(pulse *peerpb.Pulse) {
 	pulse.Failures, pulse.Barred = uint32(p.memory.mild), uint32(p.memory.bar(p.now, p.padding.quick()))
 	pulse.Patience, pulse.BusyPause, pulse.Stray = int64(max(p.Patience(), p.silences.asked(p.now))), int64(p.silences.busy.remembered(p.now)), p.stray
 	pulse.Maintains, pulse.Pass = p.pass != Pass{}, p.pass.proto()
+	pulse.Warm, pulse.FoldLag, pulse.PeakFoldLag = p.folds.warm, int64(p.folds.lag), int64(p.folds.peak)
 	if t := p.office; t != nil {
 		pulse.Behind, pulse.LinksInDoubt = t.results.behind, t.linksInDoubt
 	}

@@ -31,8 +31,8 @@ func (w Writer) leaderless() bool { return w.Present && w.GetLeader() == 0 }
 
 // rank returns the candidates, best first. A leader can hand over only to its own followers.
 //
-// Those that are barred come last, and in an election so do the young. Then comes the cost, in which lagging counts as much as being sick. It
-// is coarse so that noise does not change the order, on which the writers must agree without talking.
+// Those that are barred come last, and in an election so do the young. Then comes the cost, in which lagging counts as much as being sick,
+// and having no running sums nearly so. It is coarse so that noise does not change the order, on which the writers must agree without talking.
 // Among those that are not sick, the operator's priority comes before the cost. Last, the one that has not led for longest goes first.
 func (p *Policy) rank(o *Observation) (ranked []candidate) {
 	leading, newest := p.office != nil, o.Self.GetLast().Model()
@@ -62,10 +62,21 @@ func (p *Policy) rank(o *Observation) (ranked []candidate) {
 		}
 		ranked[i].lagging = leading && !c.Current || !leading && c.leaderless() && trust.Newer(newest, c.GetLast().Model())
 	}
-	slices.SortFunc(ranked, func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(a.barred, b.barred), cmp.Compare(b.favour(), a.favour()), cmp.Compare(a.cost(), b.cost()), cmp.Compare(a.Led, b.Led), cmp.Compare(a.ID, b.ID))
-	})
+	slices.SortFunc(ranked, byRank)
 	return ranked
+}
+
+func byRank(a, b candidate) int {
+	cost := cmp.Compare(a.cost()+a.coldness(), b.cost()+b.coldness())
+	return cmp.Or(cmp.Compare(a.barred, b.barred), cmp.Compare(b.favour(), a.favour()), cost, cmp.Compare(a.Led, b.Led), cmp.Compare(a.ID, b.ID))
+}
+
+// coldness is the cost of having to read the open windows first. It is just short of that of being sick.
+func (c candidate) coldness() float64 {
+	if c.GetWarm() {
+		return 0
+	}
+	return 3
 }
 
 // aloneFull reports whether a writer would refuse every new file as the leader, though a majority has room for them.

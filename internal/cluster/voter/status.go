@@ -19,7 +19,7 @@ func (c *Core) Status() roster.Status {
 		Near: map[uint64]roster.Report{c.Self.ID: {
 			Live: c.live(c.Self.ID), Applied: c.applied.Index, Staleness: c.staleness(), Health: c.Lead.Peak(), Build: c.Build, Settings: c.Settings,
 			Leaving: c.leaving, Faults: c.faults(), EpochInDoubt: !c.Epoch.Standing().Confirms(), Zone: c.Zone, Intake: c.Intake,
-			Full: c.Full, Uptime: c.awake,
+			Full: c.Full, FoldLag: c.Lead.PeakFoldLag(), Uptime: c.awake,
 		}},
 	}
 	if self, ok := c.roster.Member(c.Self.ID); ok {
@@ -37,7 +37,7 @@ func (c *Core) Status() roster.Status {
 				Health: p.pulse.GetHealth().Model(), Build: p.pulse.GetBuild().Model(), Settings: roster.SettingsFromProto(p.pulse.GetSettings()),
 				Leaving: p.pulse.GetLeaving(), Unheard: p.pulse.GetUnheard(), CutFor: p.pulsed - p.linked, Faults: p.pulse.GetFaults().Model(),
 				EpochInDoubt: p.pulse.GetEpochInDoubt(), Zone: p.pulse.GetZone(), Full: p.pulse.GetFull(), Intake: p.pulse.GetIntake().Model(),
-				Uptime: time.Duration(p.pulse.GetSent()),
+				Uptime: time.Duration(p.pulse.GetSent()), FoldLag: time.Duration(p.pulse.GetPeakFoldLag()),
 			}
 		}
 	}

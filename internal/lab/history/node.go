@@ -112,6 +112,7 @@ func (*node) Role() model.Role { return model.Writer }
 func (n *node) Wall() (time.Time, bool)    { return n.Now(), true }
 func (n *node) Resources() model.Resources { return n.Budget() }
 func (*node) Overloaded() bool             { return false }
+func (*node) RollupsLag() bool             { return false }
 func (n *node) Level() int                 { return int(n.cluster.replica.Roster().Level) }
 
 func (*node) ToWriter() http.Handler { return nil } // It is one.

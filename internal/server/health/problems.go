@@ -10,6 +10,8 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/hint"
 	"github.com/tidewell-grid/keelson/internal/node/service"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/timers"
 )
 
 // What the cluster absorbs by itself, such as one sick writer or a reader that has gone, is no
@@ -118,6 +120,9 @@ func (m *Monitor) withProblems(status *api.GetStatusResponse) *api.GetStatusResp
 	if short := m.node.Budget().Shortages(); len(short) > 0 {
 		(*problems)(&status.Problems).add(overloaded, "%s delays or refuses requests, for want of %s. Give it more, or add nodes.", status.Name, strings.Join(short, " and "))
 	}
+	if leader, lags := m.laggingLeader(); lags {
+		(*problems)(&status.Problems).add(overloaded, "The rollups of %s fall behind for want of cores, so the writers take fewer points. Give the writers more cores: more writers do not share that work.", leader)
+	}
 	if m.node.Budget().Cramped() {
 		(*problems)(&status.Problems).add(memoryShort, "The catalog, and whatever else is held outside of the budget, leaves %s too little memory for its work, so it may pass its limit. Give it more.", status.Name)
 	}
@@ -125,6 +130,14 @@ func (m *Monitor) withProblems(status *api.GetStatusResponse) *api.GetStatusResp
 		(*problems)(&status.Problems).add(memoryShort, "The catalog fills the memory of %s. New files are refused unless the other writers are a majority. Give it more.", name)
 	}
 	return status
+}
+
+// laggingLeader reports whether the leader's folds have lately made the writers take fewer points.
+func (m *Monitor) laggingLeader() (name string, lags bool) {
+	news := m.node.Status()
+	return news.Leader, slices.ContainsFunc(m.node.Replica().Roster().Writers(), func(writer roster.Member) bool {
+		return writer.Name == news.Leader && news.Near[writer.ID].FoldLag >= timers.Buried
+	})
 }
 
 // fullPeers names the other live writers whose memory the catalog fills.

@@ -77,6 +77,8 @@ type Report struct {
 	EpochInDoubt bool
 	// Full is set while the catalog fills its memory.
 	Full bool
+	// FoldLag is the worst that its running sums have lately lagged for want of cores.
+	FoldLag time.Duration
 	// Intake is told only to the other writers.
 	Intake Intake
 }
