@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/timers"
 )
 
@@ -12,9 +12,12 @@ import (
 // makes more heirs, and never has them take turns at getting ready.
 const heirAfter, heirFor = time.Second, 5 * time.Minute
 
-// One that ranks high only by the others' strain must do so for heirByStrainAfter. Folding strains a writer, so when cores
-// are short it would only add its own folds to theirs.
-const heirByStrainAfter = time.Minute
+// One that ranks high only by the others' trouble must do so for heirByTroubleAfter. Folding strains a writer, so when cores
+// are short it would only add its own folds to theirs. Meanwhile the loss of any minority still leaves an heir.
+const heirByTroubleAfter = time.Minute
+
+// spareHeirFor is how long one stays an heir that ranks low for no trouble of its own, as a former leader may.
+const spareHeirFor = 10 * time.Second
 
 // heirWhileFew is how long a writer stays an heir that was one only because there were few voters.
 const heirWhileFew = 3 * heirAfter
@@ -44,25 +47,28 @@ func (p *Policy) judgeHeirship(o *Observation) {
 		return
 	}
 	h.looked = o.Now
-	ranksHigh := func(order func(a, b candidate) int) bool {
-		return slices.ContainsFunc([]*Observation{o, grownUp(*o)}, func(o *Observation) bool {
-			ranked := slices.SortedFunc(slices.Values(p.rank(o)), order)
-			return slices.ContainsFunc(ranked[:min(heirs, len(ranked))], func(c candidate) bool { return c.ID == o.Self.ID })
-		})
+	isAmongFirst := func(ranked []candidate) bool {
+		return slices.ContainsFunc(ranked[:min(heirs, len(ranked))], func(c candidate) bool { return c.ID == o.Self.ID })
 	}
-	switch held := o.Now - h.low; {
-	case o.Leader == 0 || !ranksHigh(byRank):
-		h.low = o.Now
-	case held >= heirByStrainAfter, held >= heirAfter && ranksHigh(byRankUnstrained):
+	switch held, inCalm := o.Now-h.low, isAmongFirst(rankInCalm(o)); {
+	case o.Leader == 0 || !isAmongFirst(p.rank(o)) && !isAmongFirst(p.rank(grownUp(*o))):
+		if h.low = o.Now; o.Leader != 0 && !inCalm {
+			h.until = min(h.until, o.Now+spareHeirFor)
+		}
+	case held >= heirByTroubleAfter, held >= heirAfter && (inCalm || p.Heir()):
 		h.until = o.Now + heirFor
 	}
 }
 
-// byRankUnstrained is the order that would hold if no writer were short of anything.
-func byRankUnstrained(a, b candidate) int {
-	a.health, a.shared, a.lagging = roster.Health{}, roster.Health{}, false
-	b.health, b.shared, b.lagging = roster.Health{}, roster.Health{}, false
-	return byRank(a, b)
+// rankInCalm returns the followers in the order that would hold if none were silent, barred or short of anything.
+func rankInCalm(o *Observation) (ranked []candidate) {
+	for _, w := range append(slices.Clip(o.Peers), o.Self) {
+		if w.ID != o.Leader && slices.Contains(o.Voters.New, w.ID) {
+			ranked = append(ranked, candidate{Writer: Writer{ID: w.ID, Led: w.Led, Priority: w.Priority, Pulse: &peerpb.Pulse{Warm: w.GetWarm()}}})
+		}
+	}
+	slices.SortFunc(ranked, byRank)
+	return ranked
 }
 
 // grownUp returns what will be seen once no writer is young. One that will then rank high must get ready beforehand.

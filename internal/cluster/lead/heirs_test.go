@@ -73,7 +73,7 @@ func TestHeirsFollowTheRanksAndIgnoreTheirNoise(t *testing.T) {
 	}{
 		{2, heirAfter / 2, []uint64{2, 3}},
 		{0, time.Minute, []uint64{2, 3}},
-		{2, heirByStrainAfter - heirAfter, []uint64{2, 3}},
+		{2, heirByTroubleAfter - heirAfter, []uint64{2, 3}},
 		{2, 2 * heirAfter, []uint64{2, 3, 4}},
 		{2, heirFor, []uint64{3, 4}},
 	} {
@@ -89,7 +89,7 @@ func TestARestartedWriterIsAnHeirBeforeItRanksFirstAgain(t *testing.T) {
 	for i := 1; i < len(s.followers); i++ {
 		s.followers[i].Age = time.Hour
 	}
-	if got, want := s.heirsAfter(2*heirAfter), []uint64{2, 3, 4}; !slices.Equal(got, want) {
+	if got, want := s.heirsAfter(2*heirAfter), []uint64{2, 3}; !slices.Equal(got, want) {
 		t.Errorf("the heirs are %v, and not %v", got, want)
 	}
 }
@@ -109,12 +109,12 @@ func TestAPassingSlowdownLeavesNoMoreHeirs(t *testing.T) {
 	}
 }
 
-func TestAnHeirThatIsGoneIsReplacedAtOnce(t *testing.T) {
+func TestAnHeirThatIsGoneIsReplacedAndOneThatFallsSilentIsNot(t *testing.T) {
 	s := newSuccession(5)
 	s.heirsAfter(time.Minute)
 	s.followers[0].Live = false
-	if got := s.heirsAfter(2 * heirAfter); !slices.Contains(got, 4) {
-		t.Errorf("the heirs are %v", got)
+	if early, late := s.heirsAfter(heirByTroubleAfter/2), s.heirsAfter(heirByTroubleAfter); slices.Contains(early, 4) || !slices.Contains(late, 4) {
+		t.Errorf("the heirs are %v, and then %v", early, late)
 	}
 }
 
@@ -125,6 +125,16 @@ func TestAFormerLeaderThatIsWarmSparesAnotherWriterItsFolds(t *testing.T) {
 	s.followers[2], s.followers[3] = follower(4, health{}, warm), follower(5, health{}, warm)
 	s.followers[3].Led = 7
 	if got, want := s.heirsAfter(time.Hour/6), []uint64{4, 5}; !slices.Equal(got, want) {
+		t.Errorf("the heirs are %v, and not %v", got, want)
+	}
+}
+
+func TestAThirdWarmFollowerSoonStopsFolding(t *testing.T) {
+	s := newSuccession(5)
+	for i := range 3 {
+		s.followers[i].Warm, s.policies[i].heirship.until = true, heirFor
+	}
+	if got, want := s.heirsAfter(spareHeirFor+time.Second), []uint64{2, 3}; !slices.Equal(got, want) {
 		t.Errorf("the heirs are %v, and not %v", got, want)
 	}
 }
