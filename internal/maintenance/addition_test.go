@@ -136,3 +136,31 @@ func TestNothingIsAddedToTheRowsOfAnotherExecutor(t *testing.T) {
 		}
 	})
 }
+
+// crampedAdder finds no memory unless it has been set aside, and notes the budgets of its additions.
+type crampedAdder struct {
+	addingToy
+	asUsed *[]bool
+}
+
+func (x crampedAdder) Add(ctx context.Context, objects model.Objects, task model.AdditionTask, sink model.Sink) error {
+	*x.asUsed = append(*x.asUsed, task.Budget.AsUsed)
+	if err := x.addingToy.Add(ctx, objects, task, sink); err != nil || !task.Budget.AsUsed {
+		return err
+	}
+	return model.ErrTooLarge
+}
+
+func TestAnAdditionSetsMemoryAsideOnlyOnceItHasFoundNone(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		x := crampedAdder{asUsed: new([]bool)}
+		x.grows = true
+		c.landedWindow(adding, using(x))
+		c.write("raw", point(0, "b", 2))
+		c.awaitFiles(1, 2)
+		c.write("raw", point(0, "b", 4))
+		c.awaitFiles(5)
+		c.equal("which took memory as they used it: two for the late point, and one for the overwrite", *x.asUsed, []bool{true, false, true})
+		c.equal("setbacks", len(c.setbacks()), 0)
+	})
+}

@@ -49,7 +49,9 @@ func (c *timedCalls) lag() (longest time.Duration) {
 // CoreLags returns the longest that a call which is under way has held the cores or waited for them: of a fold that sums new
 // points, and of a live window's job. Fewer points in the cluster shorten the first, and fewer on this writer both.
 // It must be called several times a second.
-func (w *Runner) CoreLags() (ofFolds, ofJobs time.Duration) { return w.calls.folds.lag(), w.calls.jobs.lag() }
+func (w *Runner) CoreLags() (ofFolds, ofJobs time.Duration) {
+	return w.calls.folds.lag(), w.calls.jobs.lag()
+}
 
 // Warm reports whether this writer keeps running sums.
 func (w *Runner) Warm() bool { return w.warm.Load() }

@@ -271,6 +271,8 @@ type node struct {
 	backlog  atomic.Int64
 	heir     func() bool
 	foldsAll bool
+	// resources is nil for a modest budget.
+	resources model.Resources
 
 	mu       sync.Mutex
 	executor model.Executor
@@ -310,7 +312,7 @@ func (c *cluster) newNode(name string, options ...option) *node {
 	}
 	n.runner = NewRunner(Deps{
 		Node: name, Replica: c.replica, Bucket: transfer.New(machine.System(), bucket.Methods{Client: wire{bucket.ClientOf(n), n}}, 4096), Versions: n.versions, Probed: !n.unprobed, Executor: guard.Executor(n.executor, slog.New(slog.DiscardHandler)), Runtime: machine.System(),
-		Logger: slog.New(slog.DiscardHandler), Fenced: func() { n.fenced.Add(1) }, Heir: n.heir, FoldsAll: n.foldsAll,
+		Logger: slog.New(slog.DiscardHandler), Fenced: func() { n.fenced.Add(1) }, Heir: n.heir, FoldsAll: n.foldsAll, Resources: n.resources,
 		Backlog: func(files int) { n.backlog.Store(max(n.backlog.Load(), int64(files))) },
 	})
 	return n

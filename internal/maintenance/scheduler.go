@@ -119,6 +119,8 @@ func (s *scheduler) run(ctx context.Context, job *plan.Job, view *state.View, er
 		return e
 	})
 	switch {
+	case errors.Is(err, errNoAddition):
+		return plan.Declined
 	case errors.Is(err, model.ErrTooLarge):
 		return plan.TooLarge
 	case failure != nil:

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -169,6 +170,51 @@ func TestABacklogThatTakesMemoryAsItUsesItRunsManyJobsAtOnce(t *testing.T) {
 			})
 		})
 	}
+}
+
+// smallWindows is a backlog in which each window has a file of just under 1 MiB, on a writer of 512 MiB.
+func (c *cluster) smallWindows(windows int, x model.Executor) {
+	c.rollUp("raw", "sums", time.Second)
+	for i := range windows {
+		file := heavy("raw", -time.Hour-time.Duration(i)*time.Second)
+		file.Bytes = 1<<20 - 1
+		c.add(file)
+	}
+	c.elect(using(x), func(n *node) { n.resources = budget.New(budget.Config{Heap: 512 << 20}) })
+}
+
+func TestABacklogOfSmallWindowsRunsAsWideAsAnExecutorThatCannotGrowAllows(t *testing.T) {
+	const windows = 200
+	for needed, within := range map[int64]time.Duration{1 << 20: 15 * time.Second, 4 << 20: 55 * time.Second, 16 << 20: 210 * time.Second} {
+		t.Run(fmt.Sprint(needed>>20, " MiB"), func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				slow := heavyToy{streamingToy{during: func([]model.File, model.Budget) { c.sleep(time.Second) }}}
+				c.smallWindows(windows, answering{slow, func(budget model.Budget) error {
+					if budget.Memory < needed {
+						return model.ErrTooLarge
+					}
+					return nil
+				}})
+				c.until("the backlog", within, func() bool { return c.late("raw", jobs.Rollup) == 0 })
+				c.equal("setbacks", len(c.setbacks()), 0)
+			})
+		})
+	}
+}
+
+func TestALiveWindowWaitsForTheMemoryOfNoBacklog(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.rollUp("raw", "sums", time.Second)
+		c.add(heavy("raw", -time.Hour))
+		c.elect(using(heavyToy{streamingToy{during: func(inputs []model.File, _ model.Budget) {
+			if inputs[0].Span.Min < at(0) {
+				c.sleep(20 * time.Second)
+			}
+		}}}), func(n *node) { n.resources = budget.New(budget.Config{Heap: 512 << 20}) })
+		time.Sleep(time.Second)
+		c.add(heavy("raw", time.Second))
+		c.until("the live window", 2*time.Second, func() bool { return len(c.runs(jobs.Rollup)) == 1 })
+	})
 }
 
 func TestTheMemoryOfJobsIsBoundedAndABacklogLeavesRoom(t *testing.T) {

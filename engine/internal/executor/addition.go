@@ -19,27 +19,42 @@ func (e *Executor) Add(ctx context.Context, objects model.Objects, task model.Ad
 	if mayMixTexts(e.catalog.Policy(task.Table).Schema, task.Span) {
 		return fmt.Errorf("%w: a field may have both strings and numbers", model.ErrNoAddition)
 	}
-	objects = newTails(objects, task.Inputs, task.Budget.Memory/4)
-	held, err := e.resources.Memory(model.RollupMemory).Reserve(ctx, task.Table, task.Budget.Memory)
-	if err != nil {
+	tails := newTails(objects, task.Inputs, task.Budget.Memory/4)
+	late, err := e.findNew(ctx, tails, task)
+	if err != nil || len(late.Times) == 0 || len(late.Columns) == 0 {
 		return err
 	}
-	defer held.Release()
-	late, err := e.readLate(ctx, objects, task.RollupTask)
-	if err != nil || len(late.Times) == 0 {
-		return err
-	}
-	task.Stripes = late.stripes
-	if err := late.dropCopies(ctx, e.readerFor(objects, task.RollupTask), task); err != nil || len(late.Columns) == 0 {
-		return err
-	}
+	objects, task.Stripes = tails, late.stripes
 	if late.resent {
 		if objects, task.Inputs, err = late.asFile(task.Table); err != nil {
 			return err
 		}
 	}
-	held.Release() // The rollup reserves its own.
 	return e.StreamRollup(ctx, objects, task.RollupTask, sink)
+}
+
+// findNew returns the late points that no other file has. It gives its memory back, since the rollup reserves its own.
+func (e *Executor) findNew(ctx context.Context, objects *tails, task model.AdditionTask) (*latePoints, error) {
+	reader, affords := e.readerFor(objects, task.RollupTask), func(int64) bool { return true }
+	if task.Budget.AsUsed {
+		used, err := e.reserveAsUsed(ctx, task.Table, &reader, min(leastAhead, int64(bytesOf(task.Inputs)+bytesOf(task.Counted))))
+		if err != nil {
+			return nil, err
+		}
+		defer used.end()
+		affords = func(bytes int64) bool { return used.affords(bytes + int64(objects.bytes)) }
+	} else {
+		held, err := e.resources.Memory(model.RollupMemory).Reserve(ctx, task.Table, task.Budget.Memory)
+		if err != nil {
+			return nil, err
+		}
+		defer held.Release()
+	}
+	late, err := e.readLate(ctx, reader, task.RollupTask, affords)
+	if err != nil || len(late.Times) == 0 {
+		return late, err
+	}
+	return late, late.dropCopies(ctx, reader, task)
 }
 
 // mayMixTexts reports whether some field may have both strings and numbers within a span. A row records no first or last
@@ -62,11 +77,11 @@ func mayMixTexts(schema *model.Schema, span model.Span) bool {
 	return false
 }
 
-// readLate fails with model.ErrTooLarge if the points take over half of the task's memory.
-func (e *Executor) readLate(ctx context.Context, objects model.Objects, task model.RollupTask) (*latePoints, error) {
+// readLate fails with model.ErrTooLarge unless there is memory for the points and a sorted copy.
+func (e *Executor) readLate(ctx context.Context, reader reading.Reader, task model.RollupTask, affords func(bytes int64) bool) (*latePoints, error) {
 	pile, request := points.Pile{Versioned: true}, everyRowOf(task.Inputs)
 	request.Span = task.Span
-	err := e.readerFor(objects, task).Each(ctx, request, func(g *reading.Group) error {
+	err := reader.Each(ctx, request, func(g *reading.Group) error {
 		if err := g.AwaitTurn(); err != nil {
 			return err
 		}
@@ -74,7 +89,10 @@ func (e *Executor) readLate(ctx context.Context, objects model.Objects, task mod
 		for _, run := range g.Runs {
 			runs = points.AppendRun(runs, points.Run(run))
 		}
-		if pile.Add(&g.Vectors, runs, task.Inputs[g.File].Index); int64(pile.Size()) > task.Budget.Memory/2 {
+		pile.Add(&g.Vectors, runs, task.Inputs[g.File].Index)
+		if bytes := 2 * int64(pile.Size()); bytes > task.Budget.Memory {
+			return fmt.Errorf("%w: %w", model.ErrNoAddition, model.ErrTooLarge)
+		} else if !affords(bytes) {
 			return model.ErrTooLarge
 		}
 		return nil

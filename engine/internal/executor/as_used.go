@@ -1,9 +1,11 @@
 package executor
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -23,10 +25,18 @@ type asUsed struct {
 	added int64
 }
 
-func (e *Executor) newAsUsed(held model.Reservation) *asUsed {
-	u := &asUsed{taken: &e.takenAsUsed, most: e.resources.Memory(model.RollupMemory).Size() / 3, held: held}
+// reserveAsUsed waits only for the memory of the first reads. Of the bytes that the reader would read ahead, it leaves it those
+// that are to be had.
+func (e *Executor) reserveAsUsed(ctx context.Context, table string, reader *reading.Reader, ahead int64) (*asUsed, error) {
+	memory := e.resources.Memory(model.RollupMemory)
+	held, err := memory.Reserve(ctx, table, firstSums+min(leastAhead, ahead))
+	if err != nil {
+		return nil, err
+	}
+	u := &asUsed{taken: &e.takenAsUsed, most: memory.Size() / 3, held: held}
 	u.paid.Store(firstSums)
-	return u
+	reader.Ahead = leastAhead + u.readAhead(ahead-leastAhead)
+	return u, nil
 }
 
 // readAhead returns how many of the wanted bytes it has taken. Sums cannot do without theirs, so all reading ahead
@@ -65,4 +75,7 @@ func (u *asUsed) take(bytes int64) bool {
 }
 
 // end follows the rollup's last use of its memory.
-func (u *asUsed) end() { u.taken.Add(-u.added) }
+func (u *asUsed) end() {
+	u.taken.Add(-u.added)
+	u.held.Release()
+}

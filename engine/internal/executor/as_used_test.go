@@ -46,3 +46,29 @@ func TestARollupTakesMemoryAsItUsesIt(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAdditionTakesMemoryAsItUsesIt(t *testing.T) {
+	t.Parallel()
+	for series, want := range map[int]error{100: nil, 100_000: model.ErrTooLarge} {
+		n := newAddingNode()
+		var lines strings.Builder
+		for i := range series {
+			fmt.Fprintf(&lines, "wind,turbine=t%d kw=1 5\n", i)
+		}
+		n.MustLoad(t, lines.String())
+		giveBack := n.LeaveRoom(model.RollupMemory, 3<<20)
+		before := n.Held(model.RollupMemory)
+		task := model.AdditionTask{RollupTask: enginetest.Hourly("wind", "hourly", 64<<20)}
+		task.Inputs = n.FilesOf("wind", model.AllTime())
+		task.Budget.AsUsed, task.Budget.Provisional, task.Budget.Splittable = true, true, true
+		var sink model.Outputs
+		err := n.Executor.Add(t.Context(), n, task, &sink)
+		if !errors.Is(err, want) || errors.Is(err, model.ErrNoAddition) || err == nil && sink.All()[0].Rows != uint64(series) {
+			t.Errorf("%d late series give %v, want %v", series, err, want)
+		}
+		if held, taken := n.Held(model.RollupMemory)-before, n.Executor.takenAsUsed.Load(); held != 0 || taken != 0 {
+			t.Errorf("it still holds %d bytes, and counts %d", held, taken)
+		}
+		giveBack()
+	}
+}

@@ -43,7 +43,11 @@ func (g *growth) admit(ctx context.Context, bytes, ahead int64) error {
 	}
 	g.paid.Add(-g.lent.Bytes())
 	g.lent.Release()
-	held, err := g.rollups.Reserve(ctx, "", min(foldGrowth*bytes, g.rollups.Size()/3))
+	wanted := foldGrowth * bytes
+	if size := g.paid.Load(); size > 0 { // Sums grow with their series, and these have met most of theirs.
+		wanted = min(wanted, min(bytes, ahead)+size/2)
+	}
+	held, err := g.rollups.Reserve(ctx, "", min(wanted, g.rollups.Size()/3))
 	if err != nil {
 		return err
 	}

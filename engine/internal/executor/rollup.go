@@ -80,22 +80,18 @@ func (r *rollup) run(ctx context.Context, missing tally.StripeSet) error {
 
 // reserve waits for the memory of the passes, or with AsUsed only for that of their first reads.
 func (r *rollup) reserve(ctx context.Context) (release func(), err error) {
-	memory, inputs := r.executor.resources.Memory(model.RollupMemory), int64(bytesOf(r.task.Inputs))
 	r.reader = r.executor.readerFor(r.objects, r.task)
-	ahead := min(r.reader.Ahead, inputs)
+	inputs := min(r.reader.Ahead, int64(bytesOf(r.task.Inputs)))
 	if !r.task.Budget.AsUsed {
-		r.held, err = memory.Reserve(ctx, r.task.Table, r.task.Budget.Memory+ahead+outputMemory(r.task))
+		r.held, err = r.executor.resources.Memory(model.RollupMemory).Reserve(ctx, r.task.Table, r.task.Budget.Memory+inputs+outputMemory(r.task))
 		return func() { r.held.Release() }, err
 	}
-	if r.held, err = memory.Reserve(ctx, r.task.Table, firstSums+min(leastAhead, inputs)); err != nil {
+	used, err := r.executor.reserveAsUsed(ctx, r.task.Table, &r.reader, inputs)
+	if err != nil {
 		return nil, err
 	}
-	used := r.executor.newAsUsed(r.held)
-	r.reader.Ahead, r.affords = leastAhead+used.readAhead(ahead-leastAhead), used.affords
-	return func() {
-		used.end()
-		r.held.Release()
-	}, nil
+	r.held, r.affords = used.held, used.affords
+	return used.end, nil
 }
 
 // nextPass leaves to later passes whatever proves not to fit.

@@ -31,25 +31,39 @@ func (r *rollupTurn) additionTo(span model.Span) *Job {
 	if _, adds := guard.As[model.Adder](r.executor); !adds {
 		return nil
 	}
-	var all, newer uint64
+	// The newer files may be merges of earlier ones. Those that no job has made are certainly late.
+	var all, newer, lateRows uint64
 	for file := range r.files(r.rollup.Source, span) {
-		if all += bytesWithin(&file, span); file.Index > own.counted { // It may be a merge of earlier ones.
+		if all += bytesWithin(&file, span); file.Index > own.counted {
 			newer += bytesWithin(&file, span)
 		}
+		if file.Index > own.counted && file.AsOf == 0 {
+			lateRows += file.Rows
+		}
 	}
-	if all < costlyInputs*windowsIn(span, r.rollup.Window) && !r.folds.folding.All {
+	mostLate := r.mostLate(span)
+	if all < costlyInputs*windowsIn(span, r.rollup.Window) && !r.folds.folding.All || mostLate > 0 && lateRows > mostLate {
 		return nil
 	}
-	job := &Job{Record: r.view.Jobs().NewRollupJob(r.rollup, span, model.Striping{}), AddsTo: own.counted, MostLate: r.mostLate(span)}
+	job := &Job{Record: r.view.Jobs().NewRollupJob(r.rollup, span, model.Striping{}), AddsTo: own.counted, MostLate: mostLate}
 	job.setBudget(r.rollup.Into, r.memory.MemoryFor(lateExpansion*newer+costlyInputs), int(min(1+newer/outputBytes, maxOutputs)))
 	job.Budget.Splittable = true
+	if r.executor.Abilities().Grows && !slices.Contains(r.cramped, own) {
+		job.Budget.AsUsed, job.Budget.Provisional, job.charged = true, true, r.memory.leastFor(all)
+	}
 	lane := r.rollupLane
 	job.ended = func(outcome Outcome, _ time.Duration) {
-		if outcome != Landed {
-			lane.declined = append(lane.declined[max(len(lane.declined)+1-maxDeclined, 0):], own)
+		if outcome == TooLarge && job.Budget.AsUsed {
+			lane.cramped = own.joins(lane.cramped)
+		} else if outcome != Landed {
+			lane.declined = own.joins(lane.declined)
 		}
 	}
 	return job
+}
+
+func (a addition) joins(others []addition) []addition {
+	return append(others[max(len(others)+1-maxDeclined, 0):], a)
 }
 
 // mostLate is zero unless a window still has its fold. That has summed the late points already, and has only to encode its

@@ -71,6 +71,8 @@ const (
 	// A call to the executor is given leastMemory, and expansion times the stored size of its inputs.
 	leastMemory = 512 << 10
 	expansion   = 16
+	// firstReads is the most that a job reads before it has summed anything.
+	firstReads = 8 << 20
 	// A file that is dropped is held twice until its job has landed, in the plan and in the result.
 	droppedFileBytes = 256
 
@@ -104,9 +106,11 @@ func (p Pool) MemoryFor(bytes uint64) int64 {
 
 // leastFor returns what a job that takes memory as it uses it needs from the start, which is for its first reads.
 func (p Pool) leastFor(bytes uint64) int64 {
-	const firstReads = 8 << 20
 	return min(leastMemory+int64(min(bytes, firstReads)), p.jobMemory())
 }
+
+// frugalFor returns so little that half of laneJobs fit in a backlog's half of the pool, if that holds their first reads.
+func (p Pool) frugalFor(bytes uint64) int64 { return max(p.leastFor(bytes), int64(p)/laneJobs) }
 
 // share is what some running jobs hold.
 type share struct {

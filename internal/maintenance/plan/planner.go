@@ -238,12 +238,14 @@ func (p *Planner) takeTurn(k *kind, table string, now time.Duration) *turn {
 // Outcome is how a job ended.
 type Outcome int
 
-// A job that is Dropped did not open or did not land, through no fault of its work.
+// A job that is Dropped did not open or did not land, through no fault of its work. An addition is Declined if its
+// windows must be made again.
 const (
 	Landed Outcome = iota
 	Dropped
 	Failed
 	TooLarge
+	Declined
 )
 
 // End gives back a job's share. The views that follow must hold the job's end, if it has one.

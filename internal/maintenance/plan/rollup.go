@@ -42,12 +42,13 @@ type rollupLane struct {
 	lesson lesson
 	// revisions holds those that run, or whose windows rest.
 	revisions []*revision
-	// declined holds the additions that did not land. Their windows are made again.
-	declined []addition
+	// declined holds the additions that did not land. Their windows are made again. Those in cramped only found no
+	// memory as they went, and have it set aside next.
+	declined, cramped []addition
 }
 
 func (r *rollupLane) blank() bool {
-	return !r.resumes && len(r.cuts)+len(r.revisions)+len(r.declined) == 0 && r.lesson == lesson{}
+	return !r.resumes && len(r.cuts)+len(r.revisions)+len(r.declined)+len(r.cramped) == 0 && r.lesson == lesson{}
 }
 
 func rollsUp(t *tables.Table) bool { return t.Rollup.Active() }
@@ -240,9 +241,17 @@ func (r *rollupTurn) jobFor(s stretch, series model.Striping) *Job {
 		files = r.memory.outputsInPasses(bytes)
 	}
 	// A backlog takes memory as it uses it, until one of its jobs has found too little.
-	asUsed := !r.live && r.lesson == lesson{} && r.executor.Abilities().Grows
+	can := r.executor.Abilities()
+	asUsed := !r.live && r.lesson == lesson{} && can.Grows
 	if asUsed {
 		memory, job.charged = r.memory.jobMemory(), r.memory.leastFor(bytes)
+	}
+	// An executor that cannot grow is first tried with little, since its small jobs mostly wait for the bucket. One with no
+	// abilities may heed no budget.
+	tried, frugal := r.lesson.doubled, r.memory.frugalFor(bytes)<<r.lesson.doubled
+	trimmed := !r.live && !can.Grows && can != model.Abilities{} && r.lesson.memory == 0 && bytes <= firstReads && frugal < memory
+	if trimmed {
+		memory = frugal
 	}
 	job.setBudget(r.rollup.Into, memory, files)
 	most := r.memory.windowMemory()
@@ -256,7 +265,9 @@ func (r *rollupTurn) jobFor(s stretch, series model.Striping) *Job {
 		if outcome == TooLarge {
 			lane.lesson.until = now + lessonLife
 		}
-		if outcome == TooLarge && !asUsed {
+		if outcome == TooLarge && trimmed {
+			lane.lesson.doubled = max(lane.lesson.doubled, tried+1)
+		} else if outcome == TooLarge && !asUsed {
 			lane.lesson.outgrew(job.Budget.Memory, most)
 		}
 		switch tooLarge := outcome == TooLarge && !cramped; {

@@ -25,6 +25,8 @@ type lesson struct {
 	until   time.Duration
 	memory  int64
 	stripes int
+	// doubled counts how often the little that a backlog's jobs are first tried with has proved too little.
+	doubled int
 }
 
 // memoryFor returns what a rollup may use for inputs of a size.

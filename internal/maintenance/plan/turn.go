@@ -2,6 +2,7 @@ package plan
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -50,7 +51,8 @@ func (t *turn) owns(file model.File) bool { return t.executor != nil && t.execut
 // offer reports whether there is room for a job. If there is not, the lane gets another turn in time.
 func (t *turn) offer(job *Job) bool {
 	running := len(t.lane.running)
-	if job.Fold != nil {
+	// No backlog of an earlier turn holds up a live window, so the first of those counts as the lane's first job.
+	if job.Fold != nil || t.live && len(t.offered) == 0 && !slices.ContainsFunc(t.lane.running, func(other *Job) bool { return other.Live }) {
 		running = 0
 	}
 	job.began, job.suspect, job.Live = t.now, t.lane.suspect, t.live
