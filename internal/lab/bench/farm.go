@@ -63,8 +63,10 @@ func dueOf(window model.Span) time.Time { return time.Unix(0, window.Max+1).Add(
 type farmTally struct {
 	saved, retried atomic.Int64
 	write, query   samples
-	failedQueries  atomic.Int64
-	whole          []samples // by tier, from when a window was due
+	// lately is write, but may be reset.
+	lately        samples
+	failedQueries atomic.Int64
+	whole         []samples // by tier, from when a window was due
 	// struck is when the last fault struck, in Unix nanoseconds, and gaps is whole for the windows due at a fault.
 	struck   atomic.Int64
 	gaps     []samples
@@ -84,18 +86,26 @@ func newFarm(ctx context.Context, r *run) (*farm, error) {
 	if _, f.term, err = r.leader(ctx); err != nil {
 		return nil, err
 	}
-	source := f.feed.Table
-	for i, width := range r.Window {
-		t := tier{source, fmt.Sprint(f.feed.Table, "_", i+1), width}
-		if err := r.setRollup(ctx, t); err != nil {
-			return nil, err
-		}
-		f.tiers, source = append(f.tiers, t), t.table
+	if f.tiers, err = r.setRollups(ctx, f.feed.Table); err != nil {
+		return nil, err
 	}
 	f.feed.Start = time.Now().Truncate(time.Second).UnixNano()
 	f.books = &books{feed: f.feed, wider: r.Window[1:], retired: map[model.Span]*sums{}}
 	f.cut()
 	return f, r.setRetention(ctx, r.Keep, f.feed.Table)
+}
+
+// setRollups gives a table the run's chain.
+func (r *run) setRollups(ctx context.Context, table string) (tiers []tier, _ error) {
+	source := table
+	for i, width := range r.Window {
+		t := tier{source, fmt.Sprint(table, "_", i+1), width}
+		if err := r.setRollup(ctx, t); err != nil {
+			return nil, err
+		}
+		tiers, source = append(tiers, t), t.table
+	}
+	return tiers, nil
 }
 
 func (r *run) setRollup(ctx context.Context, t tier) error {
@@ -229,6 +239,7 @@ func (f *farm) send(ctx context.Context, post turbines.Post) {
 	}
 	t := f.tally.Load()
 	t.write.add(time.Since(due))
+	t.lately.add(time.Since(due))
 	t.saved.Add(turbines.PointsPerPost)
 	if retries > 0 { // An attempt that was given up may still read the text.
 		t.retried.Add(1)

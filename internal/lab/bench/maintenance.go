@@ -210,5 +210,7 @@ func (f *farm) backlog(ctx context.Context, row *Row) error {
 }
 
 func wantsFarm(scenarios []scenario) bool {
-	return slices.ContainsFunc(scenarios, func(s scenario) bool { return s.farm || s.group == "maintenance" || s.group == "backlogs" })
+	return slices.ContainsFunc(scenarios, func(s scenario) bool {
+		return s.farm || s.name == "overload" || s.group == "maintenance" || s.group == "backlogs"
+	})
 }

@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/http"
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/turbines"
@@ -27,8 +29,8 @@ const (
 	// On a store with a limit, posts go in turn to the tables that it could take in spreadTime. So no flush has two
 	// for one table, and each costs an upload.
 	spreadTime = 10
-	// One gateway in lateEvery runs lateSeconds behind the others.
-	lateEvery, lateSeconds = 9, 150
+	// One gateway in lateEvery runs up to lateSeconds behind the others.
+	lateEvery, lateSeconds = 9, 25
 	// Another sender offers modestShare of what fits throughout.
 	modestShare = 0.05
 	// A sender's kernel takes so much of a post before the writer has read any. By default it would copy all of each
@@ -50,7 +52,7 @@ var scarce = map[string]func(*Setup){
 }
 
 // overload finds how many posts a second the leader can save, offers it several times that, and then half. All go to the
-// leader, whose consensus has the most to lose. A modest sender and the windows of a small table show what others suffer.
+// leader, whose consensus and rollups have the most to lose. A modest sender and the windows of a small table show what others suffer.
 func (r *run) overload(ctx context.Context) error {
 	if err := r.needKeelson(); err != nil {
 		return err
@@ -62,9 +64,13 @@ func (r *run) overload(ctx context.Context) error {
 	p, modest := r.newPoster(leader, "overload"), r.newPoster(leader, "modest")
 	defer p.writer.gateways.CloseIdleConnections()
 	defer modest.writer.gateways.CloseIdleConnections()
+	p.tables = spreadTime * r.StoreLimit
+	if p.tiers, err = r.setRollups(ctx, p.feedOf(0).Table); err != nil {
+		return err
+	}
 	fits := float64(r.StoreLimit)
-	if p.tables = spreadTime * r.StoreLimit; fits == 0 {
-		fits = p.findLimit(ctx)
+	if fits == 0 { // A short step ends before its points have been rolled up, so the rate must also be held.
+		fits = p.offer(ctx, p.findLimit(ctx), min(r.Duration, 2*slices.Max(r.Window))).wait().savedPerSecond()
 		machine.Sleep(ctx, recoveryTime)
 	}
 	r.tell("%.0f posts a second fit", fits)
@@ -82,9 +88,12 @@ func (r *run) overload(ctx context.Context) error {
 	row := Row{Scenario: "overload-" + r.Resource}
 	var during, other, after *offer
 	err = r.besideLiveWindows(ctx, &row, r.smallFeed("live"), func() error {
+		windows := p.followWindows(ctx, r)
 		during, other = offerBoth(r.Times*fits, r.Duration)
-		after = p.offer(ctx, fits/2, recoveryTime).wait()
-		return nil
+		after = p.offer(ctx, fits/2, max(recoveryTime, lateSeconds*time.Second)).wait()
+		during.wait()
+		p.stopped.Store(true)
+		return windows(&row)
 	})
 	if err != nil {
 		return err
@@ -110,9 +119,13 @@ func (r *run) overload(ctx context.Context) error {
 		return err
 	}
 	row.count("elections", int64(lastTerm-firstTerm))
-	if used := usageOf(leader.Process()); used != nil {
-		row.mib("peak_memory", used.peakMemory)
+	var peak float64
+	for _, writer := range r.writers {
+		if used := usageOf(writer.Process()); used != nil {
+			peak = max(peak, used.peakMemory)
+		}
 	}
+	row.mib("peak_memory", peak)
 	r.publish(row)
 	return errors.Join(p.check(ctx, r), modest.check(ctx, r))
 }
@@ -122,7 +135,8 @@ func (r *run) newPoster(writer Node, table string) *poster {
 	own.token = cmp.Or(own.token, table) // A writer tells senders apart by their tokens, even if it asks for none.
 	own.gateways = own.gateways.Clone()
 	own.gateways.DialContext = dialWithSendBuffer
-	p := &poster{writer: &own, feed: r.feedOf(table), doubted: map[int]bool{}, composing: make(chan struct{}, runtime.GOMAXPROCS(0))}
+	p := &poster{writer: &own, feed: r.feedOf(table), doubted: map[int]bool{}, seconds: map[int]*postedSecond{}, composing: make(chan struct{}, runtime.GOMAXPROCS(0))}
+	p.feed.Gateways = math.MaxInt32 // There are as many as the rate needs, and their seconds all begin together.
 	p.feed.Start = time.Now().Add(-time.Hour).Truncate(time.Hour).UnixNano()
 	return p
 }
@@ -160,6 +174,10 @@ type poster struct {
 	feed   turbines.Feed
 	// tables is zero if all posts go to the feed's own.
 	tables, sent int
+	// tiers are the rollups of its first table.
+	tiers []tier
+	// stopped is set once no post will be sent again.
+	stopped atomic.Bool
 	// composing has an element for each new post whose text is being made. Senders that lack the cores for that
 	// fall behind, and do not starve those that are sending.
 	composing chan struct{}
@@ -170,11 +188,15 @@ type poster struct {
 	// saved counts the posts that are, and doubted holds the others that may be.
 	saved   int
 	doubted map[int]bool
+	// seconds holds those of the feed. So many gateways have posted in the latest.
+	seconds          map[int]*postedSecond
+	latest, gateways int
 }
 
 // attempt is a post by its number, and when it may be sent. Its text is nil until it has been sent once.
 type attempt struct {
 	post int
+	of   turbines.Post
 	text []byte
 	due  time.Time
 }
@@ -188,15 +210,24 @@ func (p *poster) next() (post attempt) {
 		p.unsaved = p.unsaved[1:]
 		return post
 	}
-	p.sent++
-	return attempt{post: p.sent - 1}
+	if second := p.secondOf(time.Now().UnixNano()) - 1; second != p.latest {
+		p.latest, p.gateways = second, 0
+	}
+	post = attempt{post: p.sent, of: turbines.Post{Gateway: p.gateways, Second: p.latest, Due: int64(p.sent)}}
+	if p.gateways%lateEvery == 0 {
+		post.of.Second -= lateSeconds - p.gateways/lateEvery%lateSeconds
+	}
+	p.sent, p.gateways = p.sent+1, p.gateways+1
+	p.second(post.of.Second).unsaved++
+	return post
 }
 
 func (p *poster) note(a attempt, was outcome) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if was == saved {
-		p.saved++
+		second := p.second(a.of.Second)
+		p.saved, second.unsaved, second.saved = p.saved+1, second.unsaved-1, time.Now()
 		delete(p.doubted, a.post)
 		return
 	}
@@ -247,7 +278,8 @@ func (p *poster) offer(ctx context.Context, rate float64, length time.Duration) 
 		a.sent = time.Since(o.began)
 		o.pending.Go(func() {
 			if post.text == nil {
-				post.text = p.compose(post.post)
+				feed := p.feedOf(post.post)
+				post.text = feed.AppendPost(make([]byte, 0, postBytes(feed)), post.of)
 				<-p.composing
 			}
 			a.outcome = p.send(ctx, post)
@@ -266,14 +298,6 @@ func (p *poster) feedOf(post int) turbines.Feed {
 	return feed
 }
 
-func (p *poster) compose(number int) []byte {
-	feed, post := p.feedOf(number), turbines.Post{Gateway: number % p.feed.Gateways, Second: number / p.feed.Gateways, Due: int64(number)}
-	if post.Gateway%lateEvery > 0 {
-		post.Second += lateSeconds
-	}
-	return feed.AppendPost(make([]byte, 0, postBytes(feed)), post)
-}
-
 func (p *poster) send(ctx context.Context, a attempt) outcome {
 	ctx, cancel := context.WithTimeout(ctx, senderPatience)
 	defer cancel()
@@ -287,23 +311,31 @@ func (p *poster) send(ctx context.Context, a attempt) outcome {
 }
 
 // check counts the points. Those of a post that was only refused must not be there, and none may count twice.
+// Each rollup must count what its table has.
 func (p *poster) check(ctx context.Context, r *run) error {
 	least, most := uint64(p.saved), uint64(p.saved+len(p.doubted))
 	lines := uint64(turbines.PointsPerPost / len(p.feed.Fields))
-	return r.callAny(ctx, r.readers, func(ctx context.Context, reader *keelsonNode) error {
+	var first total
+	err := r.countOnAReader(ctx, func(ctx context.Context, reader *keelsonNode) error {
 		var count uint64
 		for table := range max(p.tables, 1) {
 			got, err := reader.Total(ctx, p.feedOf(table).Table, p.feed.Fields[0], model.AllTime(), r.Patience)
 			if err != nil {
 				return err
 			}
-			count += got.count
+			if count += got.count; table == 0 {
+				first = got
+			}
 		}
 		r.verdicts.expect(least*lines <= count && count <= most*lines, func() string {
 			return fmt.Sprintf("%d lines were confirmed, %d were not refused, and %d are there", least*lines, most*lines, count)
 		})
 		return nil
 	})
+	for _, t := range p.tiers {
+		err = cmp.Or(err, p.checkTier(ctx, r, t, first.count))
+	}
+	return err
 }
 
 func (o *offer) wait() *offer {

@@ -63,6 +63,7 @@ var allScenarios = []scenario{
 
 	{name: "endure", run: (*run).endure, farm: true, standby: true, alone: true},
 	farmScenario("moves", "", (*farm).moves),
+	farmScenario("slowdown", "", (*farm).slowDown),
 	{name: "overload", run: (*run).overload, alone: true},
 	{name: "catch-up", run: (*run).afterOutage, fault: CutBucket, alone: true},
 	{name: "tenants", run: (*run).tenants, alone: true},
