@@ -50,7 +50,7 @@ func openAccount(r *http.Request, memory model.Memory, sizes *deposits) *account
 	if err != nil {
 		held = memory.Empty() // It may fit all the same, unless others are waiting.
 	}
-	a := &account{held: held, size: memory.Size(), lastNeed: lastNeed}
+	a := &account{held: held, size: memory.Size(), lastNeed: lastNeed, advanced: time.Now()}
 	a.expiry = tasks.After(depositTime, a.endDeposit)
 	return a
 }
@@ -73,11 +73,11 @@ func (a *account) charge(bytes int64) error {
 	return nil
 }
 
-// hoards reports whether it uses over so many bytes, and has stopped advancing.
-func (a *account) hoards(bytes int64) bool {
+// hoards reports whether it uses over so many bytes, and has not advanced for a time.
+func (a *account) hoards(bytes int64, still time.Duration) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.used > bytes && time.Since(a.advanced) >= straggleTime
+	return a.used > bytes && time.Since(a.advanced) >= still
 }
 
 func (a *account) inUse() int64 {

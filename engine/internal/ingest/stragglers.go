@@ -7,8 +7,9 @@ import (
 	"time"
 )
 
-// A body straggles once it has been arriving for straggleTime.
-const straggleTime = 500 * time.Millisecond
+// A body straggles once it has been arriving for straggleTime. One that has not advanced for stallTime is slower than
+// 50 kbit/s, and an agent would have given it up.
+const straggleTime, stallTime = 500 * time.Millisecond, 5 * time.Second
 
 var errStraggled = errors.New("nothing was written: this sender has bodies that arrive slowly, and another needed their memory")
 
@@ -46,6 +47,7 @@ func (s *stragglers) watch(from sender, held *account, cut func()) (arrived func
 
 // makeWay cuts stragglers until the rest hold at most so many bytes. It takes the youngest of whichever other sender holds the most.
 // Each sender keeps its oldest, so that a slow link gets on, unless that one has stalled with over a quarter of those bytes.
+// After stallTime no body is spared, whoever sent it.
 func (s *stragglers) makeWay(needy sender, most int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -57,15 +59,22 @@ func (s *stragglers) makeWay(needy sender, most int64) {
 			bodies[a.from], bytes[a.from], total = append(bodies[a.from], a), bytes[a.from]+used, total+used
 		}
 	}
-	mayLose := func(own []*arrival) bool { return len(own) > 1 || len(own) == 1 && own[0].held.hoards(most/4) }
+	mayLose := func(from sender) bool {
+		own := bodies[from]
+		if len(own) == 0 {
+			return false
+		}
+		youngest := own[len(own)-1].held
+		return youngest.hoards(0, stallTime) || from != needy && (len(own) > 1 || youngest.hoards(most/4, straggleTime))
+	}
 	for total > most {
-		heaviest := needy
+		heaviest, found := needy, false
 		for from := range bodies {
-			if from != needy && mayLose(bodies[from]) && (heaviest == needy || bytes[from] > bytes[heaviest]) {
-				heaviest = from
+			if mayLose(from) && (!found || bytes[from] > bytes[heaviest]) {
+				heaviest, found = from, true
 			}
 		}
-		if heaviest == needy {
+		if !found {
 			return
 		}
 		last := len(bodies[heaviest]) - 1

@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -13,7 +12,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/budget"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 )
 
 // link is the connection of a request whose body comes through a pipe.
@@ -107,12 +105,18 @@ func TestOneLargeBodyGivesWayOnlyIfItHasStalled(t *testing.T) {
 	}
 }
 
-func TestManySendersWithOneStalledBodyEachShutNobodyOut(t *testing.T) {
+func TestManySendersWithOneStalledBodyEachShutNobodyOut(t *testing.T) { stallBeside(t, 20, "other") }
+
+func TestOneLargeStalledBodyShutsOutNobodyWhoSharesItsToken(t *testing.T) {
+	stallBeside(t, 1, "gateway-0")
+}
+
+// stallBeside has some senders fill the memory with a stalled body each. A write with a token must then get through within 10 s.
+func stallBeside(t *testing.T, senders int, token string) {
 	inFakeTime(t, func(t *testing.T) {
 		n := newFakeNode()
 		n.Budget = budget.New(budget.Config{Heap: 64 << 20})
 		n.Ingest = New(n, n)
-		const senders = 20
 		line := "m f=1 1" + strings.Repeat(" ", 200) + "\n"
 		lines := int(n.Ingest.memory.Size()) / (bufferedPerByte + parsedPerByte) / len(line)
 		text, other := strings.Repeat(line, lines/senders), strings.Repeat(line, lines/2)
@@ -129,14 +133,14 @@ func TestManySendersWithOneStalledBodyEachShutNobodyOut(t *testing.T) {
 				time.Sleep(30 * time.Second)
 			})
 		}
-		wrong := errors.New("another sender gets only refusals")
+		var codes []int
 		for range 5 {
 			time.Sleep(2 * time.Second)
-			if n.Serve(writeBy("other", strings.NewReader(other), len(other))).Code == http.StatusNoContent {
-				wrong = nil
-			}
+			codes = append(codes, n.Serve(writeBy(token, strings.NewReader(other), len(other))).Code)
 		}
 		stalled.Wait()
-		known.Bug(t, wrong, "only refusals")
+		if codes[4] != http.StatusNoContent {
+			t.Errorf("another sender gets %v", codes)
+		}
 	})
 }
