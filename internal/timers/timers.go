@@ -20,8 +20,10 @@ const (
 	Pulse = 50 * ms
 	// Clock is how often a leader puts the time into the log. So there is always something to save.
 	Clock = 250 * ms
-	// A leader takes fewer points once its live work has been at the cores for Buried, and all writers do once its folds lag by FoldsBehind.
-	Buried, FoldsBehind = 1500 * ms, 3000 * ms
+	// Buried is how long a leader's live work may be at the cores before it takes fewer points.
+	Buried = 1500 * ms
+	// FoldsBehind is the lag of its folds from which all writers do.
+	FoldsBehind = 3000 * ms
 	// Retry is when a request that failed, or that Raft dropped without a word, is made again.
 	Retry = 100 * ms
 	// Witness is how often a writer writes its witness to the bucket.
