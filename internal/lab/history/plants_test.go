@@ -28,7 +28,7 @@ var plants = []plant{
 		{rules + "delete.go", "if whole.Min <= whole.Max && (ordered ||", "if whole.Min <= whole.Max && !r.windows.Frozen().Overlaps(whole) && (ordered ||"},
 	}},
 	{"a top tier is called whole before the one below", uncounted, []edit{
-		{rules + "whole.go", "stopAt(below.windows.Dirty().Spans(r.align(span)))", "if below == r {\n\t\t\tstopAt(below.windows.Dirty().Spans(r.align(span)))\n\t\t}"},
+		{rules + "whole.go", "stopAt(v.unsettled(below, r.align(span)))", "if below == r {\n\t\t\tstopAt(v.unsettled(below, r.align(span)))\n\t\t}"},
 	}},
 	{"a successor takes its fold to be current", uncounted, []edit{
 		{"internal/maintenance/fold_job.go", "	f.catchUp(view)\n	f.takeComing(view)", "if f.trail != nil && f.task.Budget.Files < int(view.Position().Term) { " +
