@@ -179,6 +179,8 @@ To count them by the certificate's name too would confine a thief to the readers
 
 ## A key that nobody can seal
 
+A key that the bucket refuses [has since been made an exception](bugs/one-key-stops-every-table.md). The argument still holds for one that fails in another way.
+
 Only an object at a key makes the bucket refuse an upload to it. A new leader finds an old job's key denied to every writer that answers. In one history the old leader is dead. In the other it is paused, and the denial is lifted
 or never applied to it, so its upload is taken when it wakes. P3 says that this cannot follow the new term's first swap of the head, and no job lands without one. A head for each table would narrow P3 to that table, and not keep it.
 

@@ -9,10 +9,15 @@ import (
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 )
 
-// ShutsOut reports whether a job of an earlier term can write nothing once the head is replaced. Either it has not
-// passed the gate, or a later leader has already made sure of that, or sealed it. The zero Head stands for none.
+// ShutsOut reports whether a job of an earlier term can write nothing once the head is replaced, since it has not passed
+// the gate. The zero Head stands for none.
 func ShutsOut(h layout.Head, job *logpb.Job, epoch uint64) bool {
-	return h == layout.Head{} || h.Epoch == epoch && (h.Term != job.Term || h.Index < job.Index)
+	return h == layout.Head{} || h.Epoch == epoch && (h.Term < job.Term || h.Term == job.Term && h.Index < job.Index)
+}
+
+// WentPast reports whether a later leader has entered the head while a job was open. That leader may not have sealed it.
+func WentPast(h layout.Head, job *logpb.Job, epoch uint64) bool {
+	return h.Epoch == epoch && h.Term > job.Term
 }
 
 // ErrOvertaken says that the head comes from a future which this leader does not know. Either a

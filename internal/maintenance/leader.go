@@ -142,6 +142,9 @@ func (l *leader) carryOut(ctx context.Context, view *state.View, id []byte, gate
 	if err != nil {
 		return err
 	}
+	if l.waitsForSeals(job) {
+		prepared = effects{streamed: prepared.streamed}
+	}
 	return l.finish(ctx, job, prepared)
 }
 

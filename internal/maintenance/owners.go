@@ -10,6 +10,8 @@ type owners struct {
 
 type ownedJob struct {
 	stalled bool
+	// owesSeals is set for a job of an earlier term that the takeover has gone past.
+	owesSeals bool
 	sentKeys
 	// unanswered holds the keys of noteUnanswered.
 	unanswered []string

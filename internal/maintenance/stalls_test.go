@@ -30,7 +30,7 @@ func unless(well bool, complaint string) error {
 	return errors.New(complaint)
 }
 
-// The old leader may yet upload to the key, and only a seal refuses that: see journal/no-fix.md.
+// The old leader may yet upload to the key, and only a seal refuses that. This error is not the bucket's own refusal.
 func TestAKeyThatNobodyCanSealIsNamedAndHoldsUpMaintenanceOnlyUntilItIsAllowed(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		anInterruptedRollup.prepare(c)
@@ -101,10 +101,10 @@ func TestAJobThatPassesTheGateJustBeforeItsSuccessorNeedsItsSeal(t *testing.T) {
 			c.check((<-held)())
 			return call()
 		})))
+		time.Sleep(refusedFor - time.Second)
+		c.equal("the head's term", c.head().Term, term)
 		time.Sleep(time.Minute)
-		head, _, err := layout.ReadHead(c.ctx, c.store)
-		c.check(err)
-		c.equal("the head's term", head.Term, term)
+		c.equal("its job is open", slices.ContainsFunc(c.view().Jobs().Open(), func(job *logpb.Job) bool { return jobs.IsOldRollup(job, term+1) }), true)
 	})
 }
 

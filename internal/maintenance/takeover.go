@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/fence"
@@ -22,6 +23,8 @@ import (
 //
 // It costs one round trip, since the keys are sealed while the head is read. A seal need not wait
 // for the head: once an entry of this term is committed, an old job cannot land, and none can open.
+//
+// The one exception is a key whose seal the bucket keeps refusing: see oweSeals.
 //
 // Meanwhile it has the windows of old rollups opened again, so that no commit lies between the seals and the swap.
 func (l *leader) takeOver(ctx context.Context, openDue func()) error {
@@ -107,9 +110,9 @@ func (l *leader) sealAll(ctx context.Context, old []*logpb.Job) (unsealed []*log
 	sealing, unsealed := l.Runtime.NewGroup(), slices.Clone(old)
 	for i, job := range old {
 		sealing.Go(func() {
-			if l.awaitSeals(ctx, job) {
+			if next := l.awaitSeals(ctx, job); next != nil {
 				unsealed[i] = nil
-				l.tasks.Go(func() { l.closeOld(ctx, job) })
+				l.tasks.Go(func() { next(ctx, job) })
 			}
 		})
 	}
@@ -126,33 +129,90 @@ func (l *leader) closeOld(ctx context.Context, job *logpb.Job) {
 	l.close(ctx, job, nil)
 }
 
-// awaitSeals reports false if ctx ends first, or the head shuts the job out. All maintenance waits for it, so only
-// the record of its failures backs off, and not its attempts.
-func (l *leader) awaitSeals(ctx context.Context, job *logpb.Job) (sealed bool) {
+// refusedFor is how long the bucket must refuse a seal before the takeover goes on without it. A writer that it does not
+// refuse has the lead by then.
+const refusedFor = 10 * time.Second
+
+// awaitSeals returns what is left to do about a job once the takeover need not wait for it. That is nil if ctx ends first,
+// or the head shuts the job out. All maintenance waits for it, so only the record of its failures backs off, and not its attempts.
+func (l *leader) awaitSeals(ctx context.Context, job *logpb.Job) (next func(context.Context, *logpb.Job)) {
 	step := l.progress.begin(nil, "the sealing of an earlier term's job", 0)
 	defer step.end()
+	refusedSince := l.Runtime.Now()
 	for failures := 0; ; failures++ {
-		_, err := l.sealKeys(job, func(key string) (bool, error) { return l.sealOrFind(ctx, key) })
+		refused, err := l.sealOld(ctx, job)
 		if err == nil {
-			return true
+			return l.closeOld
 		}
 		step.fail(err)
-		if head, err := l.fence.Inspect(ctx); err != nil || fence.ShutsOut(head, job, l.Replica.View().Roster().Epoch) {
-			return false
+		if !refused {
+			refusedSince = l.Runtime.Now()
 		}
-		if !sealBacksOff(l.Replica.View(), job) {
-			l.setBack(ctx, job, err)
+		head, unread := l.fence.Inspect(ctx)
+		view := l.Replica.View()
+		if unread != nil || fence.ShutsOut(head, job, view.Roster().Epoch) {
+			return nil
+		}
+		l.noteUnsealed(ctx, job, err)
+		// A leader of an earlier release would close the job with no seal, once it saw a later term in the head.
+		if fence.WentPast(head, job, view.Roster().Epoch) || view.Level() >= level.Eight && l.Runtime.Now().Sub(refusedSince) >= refusedFor {
+			l.amend(job.Id, func(own *ownedJob) { own.owesSeals = true })
+			return l.oweSeals
 		}
 		if l.Runtime.Sleep(ctx, fence.RetryPause(failures)) != nil {
-			return false
+			return nil
 		}
+	}
+}
+
+// oweSeals goes on with the seals that the takeover has gone past, so that they hold up no other work. The job stays open
+// until they are made, in this term or a later one. It can never land, and meanwhile its work waits, and no delete of its
+// rows counts as erased.
+func (l *leader) oweSeals(ctx context.Context, job *logpb.Job) {
+	for l.Runtime.Sleep(ctx, lastRetry) == nil {
+		_, err := l.sealOld(ctx, job)
+		if err == nil {
+			l.closeOld(ctx, job)
+			return
+		}
+		l.noteUnsealed(ctx, job, err)
+	}
+}
+
+// waitsForSeals reports whether a job was opened beside one whose seals are owed.
+func (l *leader) waitsForSeals(job *logpb.Job) (waits bool) {
+	for _, old := range l.Replica.View().Jobs().Open() {
+		if old.Term < job.Term && jobs.Collide(old, job) {
+			l.amend(old.Id, func(own *ownedJob) { waits = waits || own.owesSeals })
+		}
+	}
+	return waits
+}
+
+// sealOld makes one attempt at a job's seals. It is refused if the bucket has said no to each that has failed, which
+// silence, throttling and a server's error do not.
+func (l *leader) sealOld(ctx context.Context, job *logpb.Job) (refused bool, err error) {
+	var unanswered atomic.Bool
+	_, err = l.sealKeys(job, func(key string) (bool, error) {
+		taken, err := l.sealOrFind(ctx, key)
+		if err != nil && !errors.Is(err, bucket.ErrDenied) && !errors.Is(err, bucket.ErrBadRequest) {
+			unanswered.Store(true)
+		}
+		return taken, err
+	})
+	return err != nil && !unanswered.Load(), err
+}
+
+func (l *leader) noteUnsealed(ctx context.Context, job *logpb.Job, failure error) {
+	if !sealBacksOff(l.Replica.View(), job) {
+		l.setBack(ctx, job, failure)
 	}
 }
 
 // sealEagerly is for the seals that all maintenance waits for. A slow one is sent again early, and their repeats are not
 // rationed like those of a table that fails.
 func (d Deps) sealEagerly(ctx context.Context, key string) (taken bool, err error) {
-	return fence.Seal(ctx, d.Bucket.As(transfer.Archive).Eager(), key)
+	return fence.Seal(bucket.ForJob(ctx), d.Bucket.As(transfer.Archive).Eager(), key)
 }
 
 // sealOrFind also succeeds if the bucket denies the seal, and has an object at the key.

@@ -135,7 +135,12 @@ func (b bucketClient) write(ctx context.Context, key string, body []byte, old st
 		return err
 	})
 	if slices.ContainsFunc(n.denied, func(part string) bool { return strings.Contains(key, part) }) {
-		serve = func(reply func(error)) { reply(errDenied) }
+		serve = func(reply func(error)) {
+			if len(body) == 0 && old == "" {
+				c.data.noteRefusedSeal(key, c.now)
+			}
+			reply(errDenied)
+		}
 	} else if old == "" { // A trial's write has a condition that cannot hold.
 		c.countUpload(key, body, 1)
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -44,6 +45,8 @@ type data struct {
 	reservedAt map[string]model.Position
 	// onTheWay counts, for each key that a job has reserved for rows, the uploads that were sent and not stored.
 	onTheWay map[string]int
+	// refused holds, for each key whose seal the bucket has denied, when it first and last did.
+	refused map[string][2]time.Duration
 	// gated is the highest index that the head has named in each term.
 	gated    map[uint64]uint64
 	headTerm uint64
@@ -60,7 +63,7 @@ func newData() data {
 	d := data{
 		rows: map[string]map[row]bool{}, landed: map[tableWindow]uint64{}, rolledUp: map[string][]time.Duration{}, buried: map[string]int64{},
 		buriedAt: map[string]uint64{}, closed: map[string]bool{}, filled: map[string]bool{}, reservedAt: map[string]model.Position{}, gated: map[uint64]uint64{},
-		onTheWay: map[string]int{}, taken: map[string]map[row][]*mistake{},
+		onTheWay: map[string]int{}, refused: map[string][2]time.Duration{}, taken: map[string]map[row][]*mistake{},
 	}
 	for _, table := range writtenTables {
 		d.rows[table], d.taken[table] = map[row]bool{}, map[row][]*mistake{}
@@ -274,7 +277,7 @@ func (c *Cluster) checkPut(from *Node, key string, body []byte, err error) {
 		}
 	case d.gated[reserved.Term] < reserved.Index:
 		c.violate(Once, "%s sent %s before its job had passed the gate", from.Name, key)
-	case err == nil && !d.filled[key] && reserved.Term != 0 && reserved.Term < d.headTerm:
+	case err == nil && !d.filled[key] && reserved.Term != 0 && reserved.Term < d.headTerm && !d.keptRefusing(key):
 		c.violate(Once, "the bucket took %s, an upload of term %d, when the head had term %d", key, reserved.Term, d.headTerm)
 	case !d.closed[key] || d.filled[key]:
 		// A late copy of a write's upload that had landed, and was collected since, only makes an orphan again.
@@ -306,11 +309,21 @@ func (c *Cluster) checkSealed(term uint64) {
 			continue // It can no longer pass the gate, and checkPut demands that of every upload.
 		}
 		for _, key := range job.GetOutputs() {
-			if _, _, err := c.store.Get(context.Background(), key); err != nil && job.GetKind() != jobs.Compaction && job.GetTerm() < term {
+			if _, _, err := c.store.Get(context.Background(), key); err != nil && job.GetKind() != jobs.Compaction && job.GetTerm() < term && !c.data.keptRefusing(key) {
 				c.violate(Once, "term %d is in the head, and term %d could still upload %s", term, job.GetTerm(), key)
 			}
 		}
 	}
+}
+
+// noteRefusedSeal is called as the bucket denies an empty object.
+func (d *data) noteRefusedSeal(key string, now time.Duration) {
+	d.refused[key] = [2]time.Duration{cmp.Or(d.refused[key][0], now), now}
+}
+
+// keptRefusing reports whether a key is one that P3 leaves out. That takes 10 s, by the clock of a leader who waits for the answers.
+func (d *data) keptRefusing(key string) bool {
+	return d.refused[key][1]-d.refused[key][0] >= 8*time.Second
 }
 
 // checkDelete sees each delete as it reaches the bucket.

@@ -27,7 +27,7 @@ func newObstacles() obstacles {
 }
 
 // update returns the lanes that have lost one: a job was closed, a back-off has passed, or an operator asked
-// for a retry. Open rollups of the terms before since count as closed.
+// for a retry. Open rollups of the terms before since count as closed, unless this term has failed to seal them.
 func (o *obstacles) update(view *state.View, kind jobs.Kind, since uint64) (freed []string) {
 	o.updates++
 	clock := jobs.Clock(view.Clock())
@@ -37,7 +37,11 @@ func (o *obstacles) update(view *state.View, kind jobs.Kind, since uint64) (free
 		}
 	}
 	for setback := range view.Jobs().Setbacks(clock) {
-		if setback.Job.Kind == kind && view.Jobs().BacksOff(setback, view.Position().Term, clock) {
+		if setback.Job.Kind != kind {
+			continue
+		}
+		unsealed := setback.Term == since && jobs.IsOldRollup(setback.Job, since) && view.Jobs().Job(setback.Job.Id) != nil
+		if unsealed || view.Jobs().BacksOff(setback, view.Position().Term, clock) {
 			o.see(setback.Job)
 		}
 	}
