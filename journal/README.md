@@ -34,6 +34,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [One policy for the lead](lead-policy.md): How were those rules brought into one?
 - [The lead moves only when that helps](circling.md): Why did load send the lead from writer to writer?
 - [No trial runs a job](trials.md): How is a leader's fault told from one that all share, without adding load?
+- [Turns, as a backstop](turns.md): What moves the lead when no check shows the fault, and what does that cost?
 - [One deadline for a handover](handover-deadline.md): Where does a late rollup spend its time, and which scripts fail in other seeds?
 - [The last known stalls](last-stalls.md): Which calls in series are needless, which stalls remain, and which tests passed by luck?
 - [Slow stores, links and names](slow-worlds.md): How long should a node wait for something that is merely slow?

@@ -67,10 +67,16 @@ func describeFailure(job *logpb.Job, failure string) string {
 
 // recordStalls gives each stalled job a setback, unless its work has one, and leaves it running.
 // Without that a follower could not tell it from a long job that is doing well, and the status would
-// not name it. A job that has not passed the gate is not to blame yet.
+// not name it. It gets another once it is overdue. A job that has not passed the gate is not to blame yet.
 func (l *leader) recordStalls(ctx context.Context, view *state.View, holdups []holdup) {
 	for _, h := range holdups {
-		if h.job != nil && l.fence.HasPassed(h.job.Index) && l.markStalled(h.job.Id) && !isFailing(view, h.job) {
+		if h.job == nil || !l.fence.HasPassed(h.job.Index) {
+			continue
+		}
+		switch stalled, overdue := l.markHeldUp(h); {
+		case overdue:
+			l.tasks.Go(func() { l.setBack(ctx, h.job, fmt.Errorf("%s%w", overduePrefix, h.err)) })
+		case stalled && !isFailing(view, h.job):
 			l.tasks.Go(func() { l.setBack(ctx, h.job, h.err) })
 		}
 	}

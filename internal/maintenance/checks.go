@@ -30,8 +30,6 @@ const (
 	// It stays if that has not shown in matchRounds. Its runs are runSpacing apart, so that a fault of a moment fails few.
 	matchRounds = 4
 	runSpacing  = 40 * time.Millisecond
-	// hangingRuns is how often a leader tries a task at which its own work has long hung.
-	hangingRuns = 4
 )
 
 // trialLimit keeps trials from leaving behind the stuck calls that would stop this node as leader.
@@ -46,6 +44,8 @@ type checker struct {
 	once transfer.Store
 	// all counts the runs of all of a follower's requests.
 	all sharedTally
+	// No task is given up for a stall before patientUntil.
+	patientUntil time.Time
 }
 
 func (w *Runner) newChecker(progress *progress) *checker {
@@ -63,11 +63,8 @@ func (c *checker) passing(n needs, wanted int, went func(tally)) (checks []task)
 			return err
 		})
 	}
-	for _, t := range slices.Concat(n.tasks, n.samples, n.rehearsals, n.hanging) {
+	for _, t := range slices.Concat(n.tasks, n.samples) {
 		checks = append(checks, func(ctx context.Context) error { return c.unlessStalled(ctx, t) })
-	}
-	if len(n.unsealed) > 0 {
-		checks = append(checks, func(ctx context.Context) error { return c.sealFirstFree(ctx, n.unsealed) })
 	}
 	return checks
 }
@@ -82,16 +79,6 @@ func (c *checker) matching(n needs, pass lead.Pass) (checks []task) {
 	}
 	for _, t := range n.samples {
 		checks = append(checks, func(ctx context.Context) error { return c.match(ctx, t, sideBySide) })
-	}
-	if len(n.unsealed) > 0 {
-		checks = append(checks, func(ctx context.Context) error { return c.match(ctx, c.sealLast(n.unsealed), sideBySide) })
-	}
-	for _, t := range n.rehearsals {
-		checks = append(checks, func(ctx context.Context) error { return c.match(ctx, t, briefly) })
-	}
-	for _, t := range n.hanging {
-		// Each begins once the follower would have finished the one before, so on a leader that is as quick they do not compete for its link.
-		checks = append(checks, func(ctx context.Context) error { return c.anyOf(ctx, hangingRuns, max(runSpacing, pass.Took), t) })
 	}
 	return checks
 }
@@ -227,7 +214,7 @@ func (c *checker) unlessStalled(ctx context.Context, t task) error {
 	defer stop(nil)
 	watching.Go(func() {
 		for c.Runtime.Sleep(ctx, watchInterval) == nil {
-			if len(c.progress.holdups()) > 0 {
+			if len(c.progress.holdups()) > 0 && c.Runtime.Now().After(c.patientUntil) {
 				stop(errStalled)
 			}
 		}
@@ -238,39 +225,24 @@ func (c *checker) unlessStalled(ctx context.Context, t task) error {
 	return nil
 }
 
-// A persistence says how many runs of a task a leader makes next, when so many have failed in so long.
-type persistence func(failed int, took time.Duration) (runs int)
-
-// inARow is for tasks whose runs would compete for the link.
-func inARow(failed int, _ time.Duration) int { return min(1, beyondLuck-failed) }
-
-// sideBySide takes the time of three runs, however slowly they fail.
-func sideBySide(failed int, _ time.Duration) int { return min(beyondLuck/2, beyondLuck-failed) }
-
-// briefly is for whole jobs, which must not compete for the memory, and which have failed twice already. To fail twice
-// more, and for as long as a stall takes, is as telling as one silent run.
-func briefly(failed int, took time.Duration) int {
-	if failed >= 2 && took >= stallAfter {
-		return 0
-	}
-	return inARow(failed, took)
-}
+// A leader makes the runs of a task inARow, so that they do not compete for the link. It makes those of a sample
+// sideBySide, which takes the time of three runs, however slowly they fail.
+const inARow, sideBySide = 1, beyondLuck / 2
 
 // match fails if a run of a task stalls, or if every run fails. The first is alone, since it may stick for good.
-func (c *checker) match(ctx context.Context, t task, next persistence) error {
-	began := c.Runtime.Now()
+func (c *checker) match(ctx context.Context, t task, width int) error {
 	for failed, runs := 0, 1; ; {
-		err := c.anyOf(ctx, runs, runSpacing, func(ctx context.Context) error { return c.unlessStalled(ctx, t) })
+		err := c.anyOf(ctx, runs, func(ctx context.Context) error { return c.unlessStalled(ctx, t) })
 		failed += runs
-		runs = next(failed, c.Runtime.Now().Sub(began))
+		runs = min(width, beyondLuck-failed)
 		if err == nil || runs == 0 || errors.Is(err, errStalled) || errors.Is(err, bucket.ErrUnfit) || ctx.Err() != nil {
 			return err
 		}
 	}
 }
 
-// anyOf begins runs of a task so far apart, until one has not failed. It returns the errors of all, or none.
-func (c *checker) anyOf(ctx context.Context, runs int, spacing time.Duration, t task) error {
+// anyOf begins runs of a task runSpacing apart, until one has not failed. It returns the errors of all, or none.
+func (c *checker) anyOf(ctx context.Context, runs int, t task) error {
 	var excused atomic.Bool
 	group, errs := c.Runtime.NewGroup(), make([]error, runs)
 	for i := 0; i < runs && !excused.Load() && ctx.Err() == nil; i++ {
@@ -279,7 +251,7 @@ func (c *checker) anyOf(ctx context.Context, runs int, spacing time.Duration, t 
 				excused.Store(true)
 			}
 		})
-		_ = c.Runtime.Sleep(ctx, spacing) // The loop sees ctx end.
+		_ = c.Runtime.Sleep(ctx, runSpacing) // The loop sees ctx end.
 	}
 	if group.Wait(); excused.Load() {
 		return nil

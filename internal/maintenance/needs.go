@@ -1,7 +1,6 @@
 package maintenance
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,12 +36,8 @@ const (
 type needs struct {
 	requests []request
 	tasks    []task
-	// samples are small calls to the executor, and rehearsals are whole ones.
-	samples, rehearsals []task
-	// hanging are tasks that fail by a long silence, so the leader's runs of them overlap.
-	hanging []task
-	// unsealed are the keys of a job that has failed. Their check alone stores something.
-	unsealed []string
+	// samples are small calls to the executor.
+	samples []task
 }
 
 // gateNeeds is what a takeover takes: the probe, the head, and the seals that the leader has not made.
@@ -65,15 +60,10 @@ func (c *checker) needsOf(view *state.View, u undone) (n needs, _ error) {
 		return c.gateNeeds(view), nil
 	case aLongUpload:
 		return needs{tasks: []task{c.uploadLong}}, nil
-	case aSilentUpload:
-		return needs{hanging: []task{c.uploadLong}}, nil
 	}
 	job := u.job
-	if u.seals {
-		return needs{unsealed: view.Jobs().Job(job.Id).GetOutputs()}, nil
-	}
 	if u.rehearsed {
-		return needs{rehearsals: []task{func(ctx context.Context) error { return c.rehearse(ctx, view, job) }}}, nil
+		return needs{tasks: []task{func(ctx context.Context) error { return c.rehearse(ctx, view, job) }}}, nil
 	}
 	for i, key := range job.Outputs[:min(len(job.Outputs), 2)] {
 		if i == 0 || job.Kind == jobs.Checkpoint { // That has two folders.
@@ -181,13 +171,8 @@ func (c *checker) probe(ctx context.Context) error {
 	return c.runner.probe(ctx)
 }
 
-// uploadLong says nothing unless a short upload works, so that no chance and no outage passes for a limit on the length.
 func (c *checker) uploadLong(ctx context.Context) error {
-	store := c.Bucket.As(transfer.Control).Once().Within(stallAfter + timeFor(longUpload))
-	if err := bucket.ProbeWriting(ctx, store, c.Node); err != nil {
-		return fmt.Errorf("%w: %w", errNoEvidence, err)
-	}
-	return bucket.ProbeLength(ctx, c.Runtime, store, c.Node, longUpload)
+	return bucket.ProbeLength(ctx, c.Runtime, c.Bucket.As(transfer.Control).Once().Within(stallAfter+timeFor(longUpload)), c.Node, longUpload)
 }
 
 // executeSample shows whether the executor works, on one file of a job. If that is large, it is enough that the executor asks for it.
@@ -212,15 +197,12 @@ func (c *checker) executeSample(ctx context.Context, view *state.View, job *logp
 func (c *checker) rehearse(ctx context.Context, view *state.View, job *logpb.Job) error {
 	inputs, err := c.inputsOf(view, job)
 	if len(inputs) == 0 {
-		return fmt.Errorf("%w: %w", errNoEvidence, cmp.Or(err, errNotLanded))
+		return err
 	}
 	budget := model.Budget{Memory: c.pool().MemoryFor(math.MaxInt64), Files: len(job.Outputs)}
 	_, _, err = c.execute(ctx, call{job: job, limit: executeLimit}, func(ctx context.Context, objects *watchedObjects, _ model.Sink) (model.Rewritten, error) {
 		return c.dryRun(ctx, objects, view, job, inputs, budget)
 	})
-	if err != nil && !errors.Is(err, errExecutor) {
-		return fmt.Errorf("%w: %w", errNoEvidence, err)
-	}
 	return err
 }
 

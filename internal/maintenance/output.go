@@ -74,7 +74,7 @@ func (w *worker) upload(ctx context.Context, store transfer.Store, job *logpb.Jo
 		err = errSealed
 	}
 	if err != nil {
-		return fmt.Errorf("upload %s: %w", o.key, err)
+		return fmt.Errorf("%s to %s: %w", uploadOf(o), o.key, err)
 	}
 	return nil
 }

@@ -9,7 +9,7 @@ type owners struct {
 }
 
 type ownedJob struct {
-	stalled bool
+	stalled, overdue bool
 	// owesSeals is set for a job of an earlier term that the takeover has gone past.
 	owesSeals bool
 	sentKeys
@@ -45,10 +45,13 @@ func (o *owners) amend(id []byte, change func(*ownedJob)) {
 	}
 }
 
-// markStalled reports whether an owned job had not stalled before.
-func (o *owners) markStalled(id []byte) (first bool) {
-	o.amend(id, func(job *ownedJob) { first, job.stalled = !job.stalled, true })
-	return first
+// markHeldUp reports whether an owned job has stalled for the first time, and whether it is overdue for the first time.
+func (o *owners) markHeldUp(h holdup) (stalled, overdue bool) {
+	o.amend(h.job.Id, func(job *ownedJob) {
+		stalled, overdue = !job.stalled, h.overdue && !job.overdue
+		job.stalled, job.overdue = true, job.overdue || overdue
+	})
+	return stalled, overdue
 }
 
 // onlyDenied reports whether the bucket has denied an upload of an owned job, and none can land any more.

@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/timers"
 )
 
 const (
@@ -28,6 +30,23 @@ const (
 	anExecutorCall = "the executor"
 	anUpload       = "an upload"
 )
+
+// Followers know these by their words, in a setback.
+const (
+	// aLongUpload is one that a proxy's limit may stop, which no small request shows.
+	aLongUpload = anUpload + " of over 1 MiB"
+	// aRepeatedRead has failed, and is made again.
+	aRepeatedRead = "a read"
+	overduePrefix = "for too long, "
+)
+
+// uploadOf names the upload of some objects.
+func uploadOf(objects ...object) string {
+	if slices.ContainsFunc(objects, func(o object) bool { return len(o.body) >= longUpload }) {
+		return aLongUpload
+	}
+	return anUpload
+}
 
 // timeFor is what a step is allowed for handling that many bytes.
 func timeFor(size int64) time.Duration {
@@ -47,6 +66,9 @@ type queue struct {
 	steps []*step
 	// perMiB is how long uploads have lately taken for that much.
 	perMiB machine.Usual
+	// slowest is the longest that one has lately taken, whatever its size, and slowAt is when one last took half of that.
+	slowest time.Duration
+	slowAt  time.Time
 }
 
 func newProgress(runtime machine.Runtime) *progress { return &progress{runtime, new(queue)} }
@@ -81,8 +103,8 @@ type step struct {
 	seen  int64
 	// extra is the time that the step was first allowed.
 	extra time.Duration
-	// long is set for an upload of an object that a proxy's limit may stop.
-	long bool
+	// name, if set, says more than what does.
+	name string
 
 	began, alive, deadline time.Time
 	failure                error
@@ -100,8 +122,7 @@ func (p *progress) beginCall(job *logpb.Job, abandon func()) *step {
 
 // beginUpload starts the step of an upload. The store may take all of its bytes at once, and only then its time for them.
 func (p *progress) beginUpload(job *logpb.Job, objects []object, moved func() int64) *step {
-	long := slices.ContainsFunc(objects, func(o object) bool { return len(o.body) >= longUpload })
-	return p.add(&step{job: job, what: anUpload, moved: moved, long: long}, p.uploadTime(sizeOf(objects)))
+	return p.add(&step{job: job, what: anUpload, name: uploadOf(objects...), moved: moved}, p.uploadTime(sizeOf(objects)))
 }
 
 func (p *progress) uploadTime(size int64) time.Duration {
@@ -111,9 +132,14 @@ func (p *progress) uploadTime(size int64) time.Duration {
 // uploaded takes the time of an object that was stored. Only a long wait for a large one tells the store's rate, and
 // one that has spanned an outage must not excuse the next for hours.
 func (p *progress) uploaded(size int, took time.Duration) {
-	const slowest = 8 * time.Second
+	const slowestMiB = 8 * time.Second
 	if size > sampleBytes {
-		p.perMiB.Observe(min(max(took-stallAfter, 0)/time.Duration(size)<<20, slowest))
+		p.perMiB.Observe(min(max(took-stallAfter, 0)/time.Duration(size)<<20, slowestMiB))
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if now := p.runtime.Now(); 2*took >= p.slowest || now.Sub(p.slowAt) > timers.Forgotten {
+		p.slowest, p.slowAt = took, now
 	}
 }
 
@@ -182,13 +208,11 @@ type holdup struct {
 	job   *logpb.Job
 	err   error
 	began time.Time
+	// overdue is set if it is more than slow, though it may go on for minutes before it ends its job.
+	overdue bool
 }
 
-var (
-	errStalled = errors.New("shows no sign of life")
-	// Followers know errLongUploadStalled by its words, in a setback.
-	errLongUploadStalled = fmt.Errorf("an upload of over 1 MiB %w", errStalled)
-)
+var errStalled = errors.New("shows no sign of life")
 
 // holdups returns the oldest first.
 func (p *progress) holdups() (found []holdup) {
@@ -197,21 +221,16 @@ func (p *progress) holdups() (found []holdup) {
 		if s.moved != nil && s.moved() > s.seen {
 			s.seen, s.deadline = s.moved(), now.Add(stallAfter+s.extra)
 		}
-		switch {
+		switch name := cmp.Or(s.name, s.what); {
 		case s.failure != nil:
-			found = append(found, holdup{s.job, fmt.Errorf("%s fails: %w", s.what, s.failure), s.began})
-		case now.After(s.deadline) && s.long:
-			found = append(found, holdup{s.job, errLongUploadStalled, s.began})
+			found = append(found, holdup{s.job, fmt.Errorf("%s fails: %w", name, s.failure), s.began, s.what == aRepeatedRead && now.Sub(s.began) > stallAfter})
 		case now.After(s.deadline):
-			found = append(found, holdup{s.job, fmt.Errorf("%s %w", s.what, errStalled), s.began})
+			// A store that is merely slow takes a few times as long for an upload as is allowed.
+			overdue := s.what == anUpload && now.Sub(s.deadline) > max(3*stallAfter+5*s.extra, 2*p.slowest)
+			found = append(found, holdup{s.job, fmt.Errorf("%s %w", name, errStalled), s.began, overdue})
 		}
 	}
 	return found
-}
-
-// hasSilentUpload reports whether a long upload has stalled, and has not gone on since.
-func (p *progress) hasSilentUpload() bool {
-	return slices.ContainsFunc(p.holdups(), func(h holdup) bool { return errors.Is(h.err, errLongUploadStalled) })
 }
 
 // abandonProbe ends the attempt at the probe, if one is under way.

@@ -55,7 +55,7 @@ func (o *watchedObjects) GetRange(ctx context.Context, key string, offset, lengt
 			return nil, err
 		}
 		if repeating == nil {
-			repeating = o.step.progress.begin(o.step.job, "a read", 0)
+			repeating = o.step.progress.begin(o.step.job, aRepeatedRead, 0)
 			defer repeating.end()
 		}
 		repeating.fail(err)

@@ -285,6 +285,8 @@ type node struct {
 	around func(ctx context.Context, op, key string, call func() error) error
 	// aroundRequest, if set, wraps each request to the bucket too.
 	aroundRequest func(r bucket.Request, call func())
+	// faultOf, if set, returns the fault that strikes a request, or nil.
+	faultOf func(bucket.Request) func(ctx context.Context, call func() error) error
 	// forwards makes a deposed leader's commands reach the log all the same.
 	forwards bool
 	// unarchived makes the archive take none of its entries, as after a restore or a rollback.
@@ -520,7 +522,13 @@ func (w wire) Do(ctx context.Context, r bucket.Request) (reply bucket.Reply, err
 		return bucket.Reply{}, hang(ctx, nil)
 	}
 	call := func() { reply, err = w.Client.Do(context.WithValue(ctx, movedKey{}, r.Moved), r) }
-	if around := w.node.aroundRequest; around != nil {
+	var fault func(context.Context, func() error) error
+	if w.node.faultOf != nil {
+		fault = w.node.faultOf(r)
+	}
+	if fault != nil {
+		err = fault(ctx, func() error { call(); return err })
+	} else if around := w.node.aroundRequest; around != nil {
 		around(r, call)
 	} else {
 		call()

@@ -40,6 +40,7 @@ type Runner struct {
 	heldUp      heldUp
 	chores      failingChores
 	trials      trials
+	turns       turns
 	comparisons *comparisons
 	folds       *plan.Folds
 	peeks       fence.Peeks

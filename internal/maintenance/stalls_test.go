@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -178,11 +177,9 @@ func TestALeaderWhoseUploadsAloneAreNotStoredGivesWay(t *testing.T) {
 	})
 }
 
-// No follower may seal a job that is still running, so this waits for all of its timeouts.
 func TestALeaderWhoseUploadsAloneHangAsTheyAreStoredGivesWayInTime(t *testing.T) {
 	scenario(t, func(c *cluster) {
-		took := c.handoverFromUnstored(faultsOfStoring["hang"])
-		known.Bug(t, unless(took <= 10*time.Second, fmt.Sprint("it took ", took)), "it took")
+		c.equal("it landed within 10 s", c.handoverFromUnstored(faultsOfStoring["hang"]) <= 10*time.Second, true)
 	})
 }
 
@@ -250,14 +247,15 @@ func TestALeaderWhoseExecutorAloneFailsSlowlyGivesWayInTime(t *testing.T) {
 }
 
 func TestALeaderWhoseExecutorAloneFailsLateInALongJobGivesWayInTime(t *testing.T) {
-	scenario(t, func(c *cluster) {
-		const job = 1200 * time.Millisecond
-		took := c.handoverFrom(2, job)
-		if took > 5*job+3*time.Second {
-			t.Errorf("it took %v, which is more than five attempts", took)
-		}
-		known.Bug(t, unless(took <= 5*time.Second, fmt.Sprint("it took ", took)), "it took")
-	})
+	for _, job := range []time.Duration{400 * time.Millisecond, 1200 * time.Millisecond} {
+		t.Run(job.String(), func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				if took := c.handoverFrom(2, job); took > 5*time.Second {
+					t.Errorf("it took %v", took)
+				}
+			})
+		})
+	}
 }
 
 func TestSlowExecutorsThatAllFailByChanceMoveNothing(t *testing.T) {
@@ -292,21 +290,32 @@ func TestAJobThatFailsLateForAllMovesNothingAndIsSeldomRehearsed(t *testing.T) {
 	}
 }
 
-func TestAJobThatTheBucketFailsIsNeverRehearsed(t *testing.T) {
+func TestAJobThatTheBucketFailsForAllIsSeldomRehearsed(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		c.dueWindow()
 		late := c.write("raw", point(-10*time.Minute+59*time.Second, "c", 4))
-		var reads atomic.Int64
+		var rehearsals atomic.Int64
 		ailing := on("range "+late.Key, failWith(errLost))
-		counting := on("range "+late.Key, func(_ context.Context, call func() error) error {
-			reads.Add(1)
-			return call()
-		})
-		_, nodes := c.newWriters(ailing, counting)
-		time.Sleep(5 * time.Minute)
-		c.equal("the leader is behind", nodes[0].whyBehind() != "", true)
-		c.equal("the follower's reads of the job's last file", reads.Load(), int64(0))
+		w, nodes := c.newWriters(ailing, always(ailing, using(countingLate{calls: &rehearsals}))(c))
+		time.Sleep(8 * time.Minute)
+		c.equal("the leader is behind, and has stayed", nodes[0].whyBehind() != "" && w.moved() == 0, true)
+		if n := rehearsals.Load(); n > 8 {
+			t.Errorf("the follower has rehearsed the job %d times", n)
+		}
 	})
+}
+
+// countingLate counts the rollups of several files that it begins.
+type countingLate struct {
+	toy
+	calls *atomic.Int64
+}
+
+func (x countingLate) Rollup(ctx context.Context, objects model.Objects, task model.RollupTask) (model.Output, error) {
+	if len(task.Inputs) > 1 {
+		x.calls.Add(1)
+	}
+	return x.toy.Rollup(ctx, objects, task)
 }
 
 // bulky is an executor whose rollups are long.
@@ -344,7 +353,7 @@ func TestALeaderWhoseLongUploadsAloneFailGivesWay(t *testing.T) {
 	}
 }
 
-func TestLongUploadsThatHangByChanceOrAreSlowForAllMoveNothing(t *testing.T) {
+func TestLongUploadsThatHangByChanceOrAreSlowForAllCostOneRoundAtMost(t *testing.T) {
 	need.Long(t)
 	hangs := func(share float64) func(context.Context, func() error) error {
 		lost := sometimes(share, errLost)
@@ -374,7 +383,11 @@ func TestLongUploadsThatHangByChanceOrAreSlowForAllMoveNothing(t *testing.T) {
 					c.write("raw", point(time.Since(epoch), "a", 1))
 					time.Sleep(10 * time.Second)
 				}
-				c.equal("moves", w.moved(), 0)
+				if !strings.HasPrefix(name, "6 long") {
+					c.equal("moves", w.moved(), 0)
+				} else if w.moved() > 2 { // Every request of an upload may hang, and a follower's one check get through.
+					t.Errorf("the lead has moved %d times, which is more than one round", w.moved())
+				}
 			})
 		})
 	}
@@ -616,7 +629,7 @@ func TestALeaderThatIsDeniedADamagedHeadGivesWay(t *testing.T) {
 	})
 }
 
-// Each follower's trial seals one key of the job, and the leader takes the 412 at such a key for a match.
+// The store still answers the leader 412 at a key that a follower has sealed.
 func TestALeaderThatCannotStoreGivesWayThoughFollowersSealEveryKey(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		afterTheCondition := func(n *node) {
@@ -629,11 +642,7 @@ func TestALeaderThatCannotStoreGivesWayThoughFollowersSealEveryKey(t *testing.T)
 		}
 		c.dueWindow()
 		w, _ := c.newWriters(afterTheCondition, spared, spared, spared, spared)
-		time.Sleep(40 * time.Second)
-		var wrong error
-		if w.moved() == 0 && !aRollup.done(c) {
-			wrong = errors.New("it still leads, and no window has landed")
-		}
-		known.Bug(t, wrong, "it still leads")
+		c.until("the rollup", 5*time.Second, func() bool { return aRollup.done(c) })
+		c.equal("moves", w.moved(), 1)
 	})
 }

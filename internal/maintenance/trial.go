@@ -25,9 +25,7 @@ import (
 // A trial asks whether another writer would get done what the leader does not. To run the job would add to the load
 // that the leader may be failing under, so a follower makes a few small checks of what the work needs. If those
 // pass, the leader makes the same checks, and gives way only if it does so much worse that luck cannot explain it. So
-// nothing moves for a fault that all share, that has ended, or that no check shows.
-//
-// Only an executor that keeps failing on a bucket that serves it is tried on the whole job, with nothing uploaded: a rehearsal.
+// nothing moves for a fault that all share, or that has ended. One that no check shows is left to the turns: see outcome.go.
 const (
 	// Work rests after its trial. The rest doubles until the leader has failed at it anew, and that of a rehearsal until it has landed.
 	minTrialRest     = 2 * time.Second
@@ -38,12 +36,8 @@ const (
 const (
 	// theGate names the work that comes before any job: the probe, the seals and the head.
 	theGate = "gate"
-	// aLongUpload names the one thing that no small request shows. It is tried only once uploads have failed again and again.
-	aLongUpload = "long upload"
-	// aSilentUpload names the same check, for a long upload that has stalled and then stayed silent for longSilence.
-	// A shorter silence is more likely a slow store, which the check would burden.
-	aSilentUpload = "silent upload"
-	longSilence   = 3 * stallAfter
+	// wholePrefix begins the name of a rehearsal.
+	wholePrefix = "whole "
 	// A store on which a whole trial takes less than promptTrial is not merely slow to answer a read that has stalled.
 	promptTrial = stallAfter / 5
 )
@@ -55,8 +49,10 @@ type undone struct {
 	// attempt tells apart the failures that each deserve a prompt trial.
 	attempt   string
 	rehearsed bool
-	// seals is set if only the seals of the job are tried.
-	seals bool
+	// takes is how long a rehearsal may run even if it stalls.
+	takes time.Duration
+	// turn is set if a pass claims this writer's turn at the work, and seals if it must seal the job for that.
+	turn, seals bool
 	// canWait is set if it has failed only once, by throttling, and no user waits for it.
 	canWait bool
 }
@@ -67,8 +63,10 @@ func undoneJob(job *logpb.Job) undone {
 
 func canRehearse(job *logpb.Job) bool { return job.Kind == jobs.Rollup || job.Kind == jobs.Delete }
 
+// rehearsalOf is the whole of a job's call to the executor, with nothing uploaded. It gets twice the time of the leader's attempt.
 func rehearsalOf(s *logpb.Setback) undone {
-	return undone{name: "whole " + undoneJob(s.Job).name, job: s.Job, attempt: string(s.Id), rehearsed: true}
+	takes := min(2*time.Duration(s.At-s.Job.At), maxPatience)
+	return undone{name: wholePrefix + undoneJob(s.Job).name, job: s.Job, attempt: string(s.Id), rehearsed: true, takes: takes}
 }
 
 // restAfter returns how long the work rests after a trial.
@@ -82,20 +80,34 @@ func (u undone) restAfter(last trialRest) time.Duration {
 	return min(max(minTrialRest, 2*last.length), maxTrialRest)
 }
 
+// isFurther reports whether it is one of the furtherChecks, which the leader does not make.
+func (u undone) isFurther() bool { return u.rehearsed || u.name == aLongUpload }
+
+// trial names what rests after it.
+func (u undone) trial() string {
+	if u.turn {
+		return "a turn at " + u.name
+	}
+	return u.name
+}
+
 // exactly names the work of one job, whatever the attempt. A follower whose job has landed meanwhile passes
 // with nothing to do, and the leader must not be held to another.
 func (u undone) exactly() string {
 	if u.job == nil {
-		return u.name
+		return u.trial()
 	}
-	return fmt.Sprint(u.name, " ", u.job.MinTime, " ", u.job.Cause)
+	return fmt.Sprint(u.trial(), " ", u.job.MinTime, " ", u.job.Cause)
 }
 
-// undoneWork lists the failures, the latest first; then the deletes that wait for files which the leader cannot
-// read; then the rehearsals, the seals and the long upload. A silent one comes first, since it has waited already.
+// latestFailures returns the leader's, the latest first.
+func latestFailures(view *state.View) []*logpb.Setback {
+	return slices.SortedStableFunc(failures(view), func(a, b *logpb.Setback) int { return cmp.Compare(b.Job.Index, a.Job.Index) })
+}
+
+// undoneWork lists the latest failures, and then the deletes that wait for files which the leader cannot read.
 func undoneWork(view *state.View) (found []undone) {
-	setbacks := slices.SortedStableFunc(failures(view), func(a, b *logpb.Setback) int { return cmp.Compare(b.Job.Index, a.Job.Index) })
-	for _, setback := range setbacks {
+	for _, setback := range latestFailures(view) {
 		u := undoneJob(setback.Job)
 		u.canWait = throttledOnce(setback) && u.job.Kind != jobs.Rollup && u.job.Kind != jobs.Delete
 		found = append(found, u)
@@ -107,35 +119,11 @@ func undoneWork(view *state.View) (found []undone) {
 			}
 		}
 	}
-	for _, setback := range setbacks {
-		if executorKeepsFailing(view, setback) {
-			found = append(found, rehearsalOf(setback))
-		}
-		if cannotBeSealed(view, setback) {
-			found = append(found, sealingOf(setback))
-		}
-	}
-	if slices.ContainsFunc(setbacks, func(s *logpb.Setback) bool { return s.Attempts > 1 && s.Job.Copies > 0 }) {
-		found = append(found, undone{name: aLongUpload})
-	}
-	if slices.ContainsFunc(setbacks, func(s *logpb.Setback) bool { return longSilent(view, s) }) {
-		found = slices.Insert(found, 0, undone{name: aSilentUpload})
-	}
 	return found
 }
 
 func throttledOnce(s *logpb.Setback) bool {
 	return s.Attempts == 1 && strings.HasSuffix(s.Failure, bucket.ErrThrottled.Error())
-}
-
-// executorKeepsFailing leaves out a job that is still open. That has only stalled, and may be waiting for a slow store.
-func executorKeepsFailing(view *state.View, s *logpb.Setback) bool {
-	return canRehearse(s.Job) && s.Attempts > 1 && strings.HasPrefix(s.Failure, errExecutor.Error()) && view.Jobs().Job(s.Job.Id) == nil
-}
-
-// longSilent reports whether a job is still at the long upload that stalled longSilence ago.
-func longSilent(view *state.View, s *logpb.Setback) bool {
-	return s.Failure == errLongUploadStalled.Error() && view.Jobs().Job(s.Job.Id) != nil && view.Clock().Wall-s.At >= int64(longSilence)
 }
 
 // trials is what a follower remembers, to bound the cost of its trials.
@@ -144,6 +132,10 @@ type trials struct {
 	rests map[string]trialRest
 	// head is the last that was read.
 	head layout.Head
+	// streaks goes by the name of the work.
+	streaks map[string]streak
+	// looked is when Trial last returned.
+	looked time.Time
 }
 
 type trialRest struct {
@@ -154,29 +146,22 @@ type trialRest struct {
 
 // Trial tries one piece of work that this node's leader may be failing at, if any has rested enough,
 // and reports a pass. For a leader that is cut off from the bucket, that includes a gate which it has passed.
-// It changes nothing in the bucket, but may seal a job that has failed. It must not be called twice at once.
+// It changes nothing in the bucket, but may seal a job that has failed or is overdue. It must not be called twice at once.
 func (w *Runner) Trial(ctx context.Context, chores lead.Chores) (lead.Pass, error) {
 	runtime, view, t := w.deps.Runtime, w.deps.Replica.View(), &w.trials
 	if view == nil || !view.Started() || view.Jobs().Halt() != "" {
 		return lead.Pass{}, nil
 	}
-	if term := view.Position().Term; t.term != term {
-		*t = trials{term: term, rests: map[string]trialRest{}}
-	}
-	began, work := runtime.Now(), undoneWork(view)
-	maps.DeleteFunc(t.rests, func(_ string, r trialRest) bool { return began.Sub(r.began) > 2*(r.length+maxTrialRest) })
-	if chores.CutOff || !gateIsOpen(t.head, view) {
-		work = slices.Insert(work, 0, undone{name: theGate})
-	}
-	seen := map[string]bool{}
-	for _, u := range work {
+	defer func() { t.looked = runtime.Now() }()
+	began, seen := runtime.Now(), map[string]bool{}
+	for _, u := range w.untried(view, chores) {
 		// The latest of each kind on each table stands for the others. A store that turns this writer away too may
 		// well let the leader's next attempt through, which is under way in a moment and costs far less than a trial.
-		if seen[u.name] || u.canWait && chores.Troubled {
+		if seen[u.trial()] || u.canWait && chores.Troubled {
 			continue
 		}
-		seen[u.name] = true
-		last := t.rests[u.name]
+		seen[u.trial()] = true
+		last := t.rests[u.trial()]
 		rest := u.restAfter(last)
 		if began.Sub(last.began) < rest {
 			continue
@@ -185,13 +170,39 @@ func (w *Runner) Trial(ctx context.Context, chores lead.Chores) (lead.Pass, erro
 			return lead.Pass{}, nil
 		}
 		pass, err := w.try(ctx, u)
-		t.rests[u.name] = trialRest{u.attempt, runtime.Now(), rest}
+		t.rests[u.trial()] = trialRest{u.attempt, runtime.Now(), rest}
 		if err != nil {
 			w.deps.Logger.Info("this writer could not do its leader's maintenance either", "work", u.name, "error", err)
+		}
+		spotless := err == nil && pass.Failed == 0
+		t.noteTrial(u.name, view.Clock().Wall, spotless, last.began.IsZero())
+		if u.isFurther() || u.turn && !spotless {
+			pass = lead.Pass{}
 		}
 		return pass, onlyUnfit(err)
 	}
 	return lead.Pass{}, nil
+}
+
+// untried returns the work that may be tried, the most urgent first. It forgets what is over.
+func (w *Runner) untried(view *state.View, chores lead.Chores) []undone {
+	t, now := &w.trials, w.deps.Runtime.Now()
+	if term := view.Position().Term; t.term != term {
+		*t = trials{term: term, rests: map[string]trialRest{}, streaks: map[string]streak{}}
+	}
+	maps.DeleteFunc(t.rests, func(_ string, r trialRest) bool { return now.Sub(r.began) > 2*(r.length+maxTrialRest) })
+	work, setbacks := undoneWork(view), latestFailures(view)
+	if chores.CutOff || !gateIsOpen(t.head, view) {
+		work = slices.Insert(work, 0, undone{name: theGate})
+	}
+	// After a break in the calls, the leader has been doing well, or this writer has not.
+	failing := map[string]bool{aLongUpload: len(setbacks) > 0}
+	for _, u := range work {
+		failing[u.name], failing[wholePrefix+u.name] = true, true
+	}
+	maps.DeleteFunc(t.streaks, func(name string, _ streak) bool { return !failing[name] || now.Sub(t.looked) > stallAfter })
+	checks, turns := w.towardTurns(view, setbacks)
+	return slices.Concat(turns, work, checks)
 }
 
 // findsGateOpen reads the head anew. If that fails, so does the trial.
@@ -206,6 +217,7 @@ func (w *Runner) findsGateOpen(ctx context.Context) bool {
 func (w *Runner) try(ctx context.Context, u undone) (lead.Pass, error) {
 	runtime, view := w.deps.Runtime, w.deps.Replica.View()
 	c := w.newChecker(newProgress(runtime))
+	c.patientUntil = runtime.Now().Add(u.takes)
 	work, err := c.needsOf(view, u)
 	if err != nil {
 		return lead.Pass{}, err
@@ -226,22 +238,28 @@ func (w *Runner) try(ctx context.Context, u undone) (lead.Pass, error) {
 	} else if err := machine.All(ctx, runtime, gate); err != nil { // Its trials follow each other closely, so one that fails must cost little.
 		return lead.Pass{}, err
 	}
-	if err := machine.All(ctx, runtime, checks); err != nil {
+	if err = machine.All(ctx, runtime, checks); err == nil && u.seals && worst.failed == 0 {
+		err = c.sealFor(ctx, view.Jobs().Job(u.job.Id).GetOutputs())
+	}
+	if err != nil {
 		return lead.Pass{}, err
 	}
 	return lead.Pass{Work: u.exactly(), Succeeded: worst.succeeded, Failed: worst.failed, Took: runtime.Now().Sub(began)}, nil
 }
 
-// Match reports whether this leader has what a follower has shown by its pass.
+// Match reports whether this leader has what a follower has shown by its pass. If that claims a turn, only the work itself shows it.
 func (w *Runner) Match(ctx context.Context, pass lead.Pass) (matched bool, err error) {
 	view, leading := w.deps.Replica.View(), w.leading.Load()
 	all := append(undoneWork(view), undone{name: theGate})
-	i := slices.IndexFunc(all, func(u undone) bool { return u.exactly() == pass.Work })
+	i := slices.IndexFunc(all, func(u undone) bool { return u.exactly() == pass.Work || turnAt(u).exactly() == pass.Work })
 	if i < 0 || leading == nil {
 		return true, nil // It has got on with it.
 	}
-	if all[i].name == aSilentUpload && !leading.hasSilentUpload() {
-		return true, nil // Its bytes have moved again.
+	if all[i].exactly() != pass.Work {
+		if matched = !leading.keepsFailing(view, all[i].job); !matched {
+			w.turns.note(view)
+		}
+		return matched, nil
 	}
 	c := w.newChecker(leading.behind()) // A successor would have the same backlog, so a task that waits behind it has not stalled.
 	work, err := c.needsOf(view, all[i])

@@ -263,13 +263,8 @@ func TestAFaultOfAllWritersMovesNothing(t *testing.T) {
 		c.put(layout.HeadKey, headOfALaterFormat)
 		c.dueWindow()
 	}, aRollup.done}
-	misplaced := func(*cluster) option { return using(misplacing{}) }
-	locked := func(c *cluster) option {
-		return func(n *node) { n.locked = slices.Collect(c.view().Jobs().Tombstones())[0].Key }
-	}
 	for _, f := range append([]fault{
-		{"head unreadable", "", unreadable, always()}, {"result refused", "", aRollup, misplaced}, {"object locked", "", aCollection, locked},
-		{"deletes throttled", "", aCollection, always(on("delete", failWith(bucket.ErrThrottled)))},
+		{"head unreadable", "", unreadable, always()}, {"deletes throttled", "", aCollection, always(on("delete", failWith(bucket.ErrThrottled)))},
 	}, faults...) {
 		t.Run(f.name, func(t *testing.T) {
 			scenario(t, func(c *cluster) {
@@ -423,19 +418,31 @@ func TestASharedFaultDoesNotHideTheLeadersOwn(t *testing.T) {
 	})
 }
 
-func TestAFaultThatNoTrialShowsDoesNotSendTheLeadRound(t *testing.T) {
+func TestAFaultThatNoTrialShowsSendsTheLeadRoundOnce(t *testing.T) {
 	need.Long(t)
-	scenario(t, func(c *cluster) {
-		c.dueWindow()
-		hidden := on("create data", func(_ context.Context, call func() error) error {
-			_ = call()
-			return bucket.ErrPrecondition // as if each key had been sealed
-		})
-		w, nodes := c.newWriters(hidden, hidden, hidden)
-		time.Sleep(15 * time.Minute)
-		c.equal("the leader is behind", nodes[0].whyBehind() != "", true)
-		c.equal("moves", w.moved(), 0)
+	sealed := on("create data", func(_ context.Context, call func() error) error {
+		_ = call()
+		return bucket.ErrPrecondition // as if each key had been sealed
 	})
+	locked := func(c *cluster) option {
+		return func(n *node) { n.locked = slices.Collect(c.view().Jobs().Tombstones())[0].Key }
+	}
+	for _, f := range []fault{
+		{"keys sealed", "", aRollup, always(sealed)}, {"result refused", "", aRollup, always(using(misplacing{}))}, {"object locked", "", aCollection, locked},
+	} {
+		t.Run(f.name, func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				f.prepare(c)
+				w, nodes := c.newWriters(f.strike(c), f.strike(c), f.strike(c))
+				c.demandRounds(w, len(nodes))
+				c.equal("done", f.done(c), false)
+				c.equal("a leader is behind", slices.ContainsFunc(nodes, func(n *node) bool { return n.whyBehind() != "" }), true)
+				if requests := len(nodes[1].answers("")); requests > 5*15*60 {
+					t.Errorf("a writer sent %d requests", requests)
+				}
+			})
+		})
+	}
 }
 
 func TestAWriterThatMadeGoodItsPassMayPassAgain(t *testing.T) {

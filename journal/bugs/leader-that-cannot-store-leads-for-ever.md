@@ -17,6 +17,5 @@ That shows both that the follower can store there and that it can take over. A f
 **What is left.** An upload that hangs may still succeed, so nobody seals it until its timeouts have run out, which takes nearly 3 minutes. A fault that spares empty objects lets the job close, and still moves nothing.
 
 **Tests.** `TestALeaderWhoseUploadsAloneAreNotStoredGivesWay` lands the window in 2.8 s, past a second faulty writer. `TestUploadsThatAreStoredForNoWriterMoveNothing` is unchanged.
-`TestALeaderWhoseUploadsAloneHangAsTheyAreStoredGivesWayInTime` is expected to fail.
 
-**Still open.** The tester of this fix (a model) found that each follower's trial seals one free key. With as many followers as keys none is left, and a store that still judges the condition answers the leader 412, which counts as a match. No fix was tried, for lack of time. `TestALeaderThatCannotStoreGivesWayThoughFollowersSealEveryKey` is expected to fail.
+**What its tester found.** The tester of this fix (a model) found that each follower's trial seals one free key. With as many followers as keys none is left, and a store that still judges the condition answers the leader 412, which counts as a match. That, the hang and the fault that spares empty objects [have since been fixed](no-check-shows-the-leaders-fault.md).
