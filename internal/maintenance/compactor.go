@@ -240,7 +240,7 @@ func (c *compactor) claim(ctx context.Context, merge model.Merge, stripeTag stri
 		defer leave()
 		defer c.disown(job.Id)
 		began := c.Runtime.Now()
-		err := c.finish(ctx, job, c.prepareMerge(ctx, claimed, job, task)) // the period is looked at again
+		err := c.merge(ctx, claimed, job, task) // the period is looked at again
 		c.pace.ended(job, task.Inputs, c.Runtime.Now().Sub(began), err == nil)
 	})
 	return true
@@ -276,7 +276,7 @@ func (w *worker) prepareMerge(ctx context.Context, claimed *state.View, job *log
 		lists.Share(&file)
 		task.Inputs, e.result.Rewritten = append(task.Inputs, file), append(e.result.Rewritten, jobs.InputOf(file))
 	}
-	outputs, account, err := w.rewrite(ctx, call{job: job, limit: jobs.LeaseOf(job), shard: job.Shard, keys: job.Outputs}, task)
+	outputs, account, err := w.rewrite(ctx, call{job: job, limit: silenceFor(job), shard: job.Shard, keys: job.Outputs}, task)
 	if err != nil {
 		return effects{failure: err, streamed: outputs.streamed}
 	}

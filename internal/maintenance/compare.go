@@ -1,17 +1,22 @@
 package maintenance
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -27,11 +32,30 @@ const (
 type comparisons struct {
 	worker
 	small, large machine.Semaphore
+
+	mu sync.Mutex
+	// passed holds the landings that have passed, while their claims are open. One whose comparison has outlasted its id comes again with another.
+	passed []*logpb.JobEnd
+}
+
+func (c *comparisons) hasPassed(end *logpb.JobEnd) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.ContainsFunc(c.passed, func(earlier *logpb.JobEnd) bool { return proto.Equal(earlier, end) })
+}
+
+func (c *comparisons) notePassed(end *logpb.JobEnd) {
+	view := c.Replica.View()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.passed = append(slices.DeleteFunc(c.passed, func(earlier *logpb.JobEnd) bool {
+		return view.Jobs().Job(earlier.Id) == nil || bytes.Equal(earlier.Id, end.Id)
+	}), end)
 }
 
 func newComparisons(deps Deps, calls *calls) *comparisons {
 	large := max(2, deps.Resources.Cores(model.RewriteWork).Size())
-	return &comparisons{newWorker(deps, nil, calls), deps.Runtime.NewSemaphore(smallPerLarge * large), deps.Runtime.NewSemaphore(large)}
+	return &comparisons{worker: newWorker(deps, nil, calls), small: deps.Runtime.NewSemaphore(smallPerLarge * large), large: deps.Runtime.NewSemaphore(large)}
 }
 
 // errUnchecked says that a merge's outputs may be honest or forged. Two honest copies need not have the same bytes.
@@ -39,12 +63,12 @@ var errUnchecked = errors.New("its executor cannot compare the merge's outputs w
 
 // takeTurn returns what ends the turn.
 func (c *comparisons) takeTurn(ctx context.Context, m merge) (done func(), _ error) {
-	var bytes, rows uint64
+	var size, rows uint64
 	for _, file := range slices.Concat(m.inputs, m.outputs) {
-		bytes, rows = bytes+file.Bytes, rows+file.Rows
+		size, rows = size+file.Bytes, rows+file.Rows
 	}
 	turns := c.large
-	if bytes <= smallMergeBytes && rows <= smallMergeRows {
+	if size <= smallMergeBytes && rows <= smallMergeRows {
 		turns = c.small
 	}
 	if err := turns.Acquire(ctx); err != nil {
@@ -68,7 +92,7 @@ func (c *comparisons) compare(ctx context.Context, m merge, unread *atomic.Bool)
 		return err
 	}
 	defer done()
-	_, _, err = c.execute(ctx, call{job: m.claim, limit: jobs.Lease}, func(ctx context.Context, objects *watchedObjects, _ model.Sink) (none model.Rewritten, _ error) {
+	_, _, err = c.execute(ctx, call{job: m.claim, limit: executeLimit}, func(ctx context.Context, objects *watchedObjects, _ model.Sink) (none model.Rewritten, _ error) {
 		if comparer, ok := guard.As[model.Comparer](c.Executor); ok {
 			return none, comparer.Compare(ctx, noting{objects, unread}, m.inputs, m.outputs)
 		}
@@ -134,5 +158,5 @@ func (c *comparisons) remake(ctx context.Context, log Log, m merge) error {
 	}
 	w.own(job.Id)
 	defer w.disown(job.Id)
-	return w.finish(ctx, job, w.prepareMerge(ctx, claimed, job, task))
+	return w.merge(ctx, claimed, job, task)
 }

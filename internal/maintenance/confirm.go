@@ -77,8 +77,8 @@ func (w *Runner) Confirm(ctx context.Context, log Log, command []byte) error {
 
 func (w *Runner) confirm(ctx context.Context, end *logpb.JobEnd, unread *atomic.Bool) error {
 	d := w.deps
-	ctx, cancel := d.Runtime.WithTimeout(ctx, jobs.Lease)
-	defer cancel()
+	ctx, stop := d.whileOpen(ctx, end.Id, func(context.Context, *state.View, *logpb.Job) {})
+	defer stop()
 	quick, cancel := d.Runtime.WithTimeout(ctx, maxPatience)
 	defer cancel()
 	// A delete that is saved before the index that the merge states does not reach its outputs, so all those must be known.
@@ -106,7 +106,13 @@ func (w *Runner) confirm(ctx context.Context, end *logpb.JobEnd, unread *atomic.
 	if err != nil || foreign {
 		return err
 	}
-	return w.comparisons.compare(ctx, m, unread)
+	if w.comparisons.hasPassed(end) {
+		return nil
+	}
+	if err = w.comparisons.compare(ctx, m, unread); err == nil {
+		w.comparisons.notePassed(end)
+	}
+	return err
 }
 
 // merge is a landing's files, each with what hides its rows once the landing is applied.

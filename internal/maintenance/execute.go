@@ -15,7 +15,7 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// executeLimit is how long a leader waits for one call to the executor.
+// executeLimit is how long a call to the executor may show no sign of life. One that does may take any time.
 const executeLimit = 10 * time.Minute
 
 // callLimit is the number of abandoned calls at which no new one starts: for one table, and for all.
@@ -58,7 +58,8 @@ func (c *calls) count(table string, change int) {
 
 // call is one use of the executor, which may put out a file for each of its keys.
 type call struct {
-	job   *logpb.Job
+	job *logpb.Job
+	// limit is how long it may be silent.
 	limit time.Duration
 	shard string
 	keys  []string
@@ -75,15 +76,15 @@ var errExecutor = errors.New(anExecutorCall)
 
 type executorCall func(context.Context, *watchedObjects, model.Sink) (model.Rewritten, error)
 
-// execute calls the executor in a task of its own, and abandons the call when ctx or the time limit
-// ends. A call that ignores its context would otherwise keep this term's maintenance from returning,
+// execute calls the executor in a task of its own, and abandons the call when ctx ends, or it has been silent
+// for its limit. A call that ignores its context would otherwise keep this term's maintenance from returning,
 // and so the next term's from starting. It is safe to leave behind, because its sink is closed.
 func (w *worker) execute(ctx context.Context, c call, do executorCall) (made, model.Rewritten, error) {
 	table := c.job.Table
 	if err := errors.Join(ctx.Err(), w.calls.admit(table, w.callLimit)); err != nil {
 		return made{}, model.Rewritten{}, err
 	}
-	ctx, cancel := w.Runtime.WithTimeout(ctx, c.limit)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	w.calls.awaited.Add(1)
 	defer w.calls.awaited.Add(-1)
@@ -112,7 +113,7 @@ func (w *worker) execute(ctx context.Context, c call, do executorCall) (made, mo
 			w.calls.count(table, -1)
 		}
 	})
-	late := returned.Wait(ctx)
+	late := step.await(ctx, returned, c.limit)
 	outputs, unsent := sink.close()
 	if late != nil {
 		if !parted.Swap(true) {

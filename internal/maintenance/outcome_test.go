@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -48,9 +49,7 @@ func TestALeaderWhoseFaultNoCheckShowsGivesWay(t *testing.T) {
 		"all gets a 400": asStored("data", anyWrite, failWith(bucket.ErrBadRequest)),
 		"all hangs":      asStored("data", anyWrite, hang),
 	}
-	for name, fault := range unseenFaults {
-		faults[name] = fault
-	}
+	maps.Copy(faults, unseenFaults)
 	for name, fault := range faults {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, func(c *cluster) {

@@ -9,8 +9,8 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// mergePace keeps a compactor's merges to what it gets done within a lease. The executor would pick one that
-// has outlasted its lease again, for ever.
+// mergePace keeps a compactor's merges to what it gets done within a lease, since a delete ends a longer one. The
+// executor would pick the same again, for ever.
 type mergePace struct {
 	// most bounds the bytes of a merge's inputs. It is zero until one has taken too long.
 	most atomic.Uint64
@@ -47,7 +47,13 @@ func (p *mergePace) ended(claim *logpb.Job, inputs []model.File, took time.Durat
 	case landed && most != 0 && took < jobs.Lease/4:
 		p.most.Store(max(most, 2*size))
 	}
-	if !landed && len(inputs) <= 2 && took >= jobs.LeaseOf(claim) {
-		p.doublings.Store(min(claim.LeaseDoublings+1, jobs.MaxLeaseDoublings))
+	if !landed && len(inputs) <= 2 && took >= jobs.Lease<<min(claim.LeaseDoublings, jobs.MaxLeaseDoublings) {
+		p.doublings.Store(min(claim.LeaseDoublings+1, maxSilenceDoublings))
 	}
 }
+
+// maxSilenceDoublings allows for over a day.
+const maxSilenceDoublings = 10
+
+// silenceFor returns how long the executor may show no sign of life in a merge.
+func silenceFor(claim *logpb.Job) time.Duration { return jobs.Lease << claim.LeaseDoublings }

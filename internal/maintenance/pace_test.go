@@ -2,12 +2,11 @@ package maintenance
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -46,13 +45,11 @@ func TestTwoFilesThatTakeOverALeaseAreMerged(t *testing.T) {
 	})
 }
 
-// unmergedAfter lets some time pass, and returns an error unless the files have become one.
-func (c *cluster) unmergedAfter(wait time.Duration) error {
+// mergedAfter lets some time pass, and demands that the files have become one.
+func (c *cluster) mergedAfter(wait time.Duration) {
+	c.t.Helper()
 	time.Sleep(wait)
-	if len(c.files("raw")) > 1 {
-		return errors.New("the files are still unmerged")
-	}
-	return nil
+	c.equal("files", len(c.files("raw")), 1)
 }
 
 func TestTwoFilesThatTakeOverTheLongestLeaseAreMerged(t *testing.T) {
@@ -60,7 +57,7 @@ func TestTwoFilesThatTakeOverTheLongestLeaseAreMerged(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		const takes = jobs.Lease<<jobs.MaxLeaseDoublings + time.Minute
 		c.mergeSlowly(takes)
-		known.Bug(c.t, c.unmergedAfter(4*takes), "still unmerged") // Leases that went on doubling would need three times as long.
+		c.mergedAfter(4 * takes) // The executor is silent, and the waits for it double.
 	})
 }
 
@@ -75,7 +72,7 @@ func TestTwoFilesWhoseCheckTakesOverALeaseAreMerged(t *testing.T) {
 		}}))
 		n := c.newNode("compactor", forwarding)
 		n.start(func(ctx context.Context) error { return n.runner.Compact(ctx, fedBy{n, writer.runner}, n.member) })
-		known.Bug(c.t, c.unmergedAfter(10*jobs.Lease), "still unmerged")
+		c.mergedAfter(10 * jobs.Lease)
 	})
 }
 
@@ -93,5 +90,59 @@ func TestALongerLeaseHoldsUpNoDelete(t *testing.T) {
 		})
 		c.delete("raw", model.AllTime(), "a")
 		c.until("the claim's end", jobs.Lease+time.Second, func() bool { return c.view().Jobs().Job(claim.Id) == nil })
+	})
+}
+
+func TestNoJobIsGivenUpWhileItMakesProgress(t *testing.T) {
+	need.Long(t)
+	const takes = 2*executeLimit + time.Minute
+	for name, play := range map[string]func(*cluster){
+		"a rollup": func(c *cluster) {
+			c.rollUp("raw", "sums", time.Minute)
+			c.elect(working(takes, nil))
+			time.Sleep(takes + 10*time.Second)
+			c.equal("it has landed", aRollup.done(c), true)
+		},
+		"a merge": func(c *cluster) {
+			c.elect()
+			c.compactor("slow", working(takes, nil))
+			c.mergedAfter(takes + 10*time.Second)
+		},
+		"the check of a merge": func(c *cluster) {
+			c.elect()
+			writer, n := c.newNode("checker", working(takes, nil)), c.newNode("compactor", forwarding)
+			n.start(func(ctx context.Context) error { return n.runner.Compact(ctx, fedBy{n, writer.runner}, n.member) })
+			c.mergedAfter(takes + 10*time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				c.write("raw", point(-time.Hour, "a", 1))
+				c.write("raw", point(-time.Hour+1, "a", 1))
+				play(c)
+			})
+		})
+	}
+}
+
+func TestARenewedClaimHoldsUpNoDelete(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.write("raw", point(0, "a", 1))
+		c.write("raw", point(1, "b", 1))
+		c.elect()
+		c.compactor("slow", working(time.Hour, nil))
+		time.Sleep(2 * jobs.Lease)
+		c.delete("raw", model.AllTime(), "a")
+		c.until("the delete", time.Second, func() bool { return aDelete.done(c) })
+	})
+}
+
+func TestALongMergeLandsWithNoRenewalBeforeTheFinish(t *testing.T) {
+	scenarioAt(t, level.Seven, func(c *cluster) {
+		c.write("raw", point(0, "a", 1))
+		c.write("raw", point(1, "a", 1))
+		c.elect()
+		c.compactor("slow", working(jobs.Lease*5/4, nil))
+		c.mergedAfter(5 * jobs.Lease)
 	})
 }

@@ -3,6 +3,7 @@ package maintenance
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -194,6 +195,22 @@ func (s *step) fail(err error) {
 	s.progress.mu.Lock()
 	defer s.progress.mu.Unlock()
 	s.failure = err
+}
+
+// await waits for a signal, unless the step shows no sign of life for so long.
+func (s *step) await(ctx context.Context, done machine.Signal, silence time.Duration) error {
+	p := s.progress
+	for left := silence; left > 0; {
+		waiting, cancel := p.runtime.WithTimeout(ctx, left)
+		err := done.Wait(waiting)
+		if cancel(); err == nil || ctx.Err() != nil {
+			return err
+		}
+		p.mu.Lock()
+		left = silence - p.runtime.Now().Sub(s.alive)
+		p.mu.Unlock()
+	}
+	return context.DeadlineExceeded
 }
 
 func (s *step) end() {

@@ -646,3 +646,11 @@ func TestALeaderThatCannotStoreGivesWayThoughFollowersSealEveryKey(t *testing.T)
 		c.equal("moves", w.moved(), 1)
 	})
 }
+
+func TestAJobLandsThoughEachOfItsUploadsTakesAMinute(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.dueWindow()
+		c.elect(on("create data", slowly(time.Minute)))
+		c.until("the rollup", 61*time.Second, func() bool { return aRollup.done(c) })
+	})
+}

@@ -298,6 +298,9 @@ func (w *worker) commit(ctx context.Context, command *logpb.JobsCommand) (*state
 	at, err := w.log.Propose(ctx, data)
 	// A writer may take longer over a compactor's landing than any request waits. It takes up a repeat where it is.
 	for end := command.GetEnd(); w.resent && end.GetResult() != nil && w.awaitsAnswer(ctx, end, err); {
+		if id.Timestamp().UnixNano() < w.Replica.View().Clock().Horizon { // The log no longer takes that id.
+			return w.commit(ctx, command)
+		}
 		at, err = w.log.Propose(ctx, data)
 	}
 	if err != nil {

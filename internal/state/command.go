@@ -126,5 +126,5 @@ func MayPropose(role model.Role, data []byte) bool {
 	}
 	jobs := cmd.GetJobs()
 	return cmd.GetMark() != nil || jobs.GetOrder() != nil || jobs.GetNote().GetTableCopy() != nil ||
-		role == model.Compactor && (jobs.GetClaim() != nil || jobs.GetCopy() != nil || jobs.GetEnd() != nil)
+		role == model.Compactor && (jobs.GetClaim() != nil || jobs.GetCopy() != nil || jobs.GetRenew() != nil || jobs.GetEnd() != nil)
 }

@@ -48,7 +48,7 @@ func LearnerID(boot uint64) uint64 {
 func (l Learner) OwnsID() bool { return !l.Certified || l.ID == LearnerID(l.Boot) }
 
 // Check refuses a request that is not the work of the learner's role. A reader may confirm reads. A
-// compactor may also claim a compaction, and add to or end a claim that is in its own name.
+// compactor may also claim a compaction, and add to, renew or end a claim that is in its own name.
 func (l Learner) Check(view *state.View, op *peerpb.Op) error {
 	if !l.Certified {
 		return nil
@@ -58,6 +58,8 @@ func (l Learner) Check(view *state.View, op *peerpb.Op) error {
 		return l.checkClaim(work.Claim)
 	case *logpb.JobsCommand_Copy_:
 		return l.checkEnd(view, view.Jobs().Job(work.Copy.GetJob()))
+	case *logpb.JobsCommand_Renew:
+		return l.checkEnd(view, view.Jobs().Job(work.Renew))
 	case *logpb.JobsCommand_End:
 		return l.checkEnd(view, view.Jobs().Job(work.End.GetId()))
 	}
@@ -85,7 +87,7 @@ func (l Learner) jobIn(op *peerpb.Op) any {
 		return nil
 	}
 	switch work := cmd.GetJobs().GetChange().(type) {
-	case *logpb.JobsCommand_Claim, *logpb.JobsCommand_Copy_, *logpb.JobsCommand_End:
+	case *logpb.JobsCommand_Claim, *logpb.JobsCommand_Copy_, *logpb.JobsCommand_Renew, *logpb.JobsCommand_End:
 		return work
 	}
 	return nil

@@ -77,6 +77,8 @@ func TestAFeedCarriesOnlyItsRolesWork(t *testing.T) {
 		{"the end of another's claim", end(others), false, false},
 		{"a key for a copy of its own upload", copyOf(own), false, true},
 		{"a key for another's claim", copyOf(others), false, false},
+		{"the renewal of its own claim", work(&logpb.JobsCommand{Change: &logpb.JobsCommand_Renew{Renew: own.Id}}), false, true},
+		{"the renewal of another's claim", work(&logpb.JobsCommand{Change: &logpb.JobsCommand_Renew{Renew: others.Id}}), false, false},
 		{"a claim of more keys than stripes", claim(manyKeys), false, false},
 		{"a huge claim", claim(job("me", strings.Repeat("t", 1<<20))), false, false},
 		{"an intent", work(&logpb.JobsCommand{Change: &logpb.JobsCommand_Intent{Intent: &logpb.Intent{}}}), false, false},

@@ -23,7 +23,7 @@ const MaxLeaseDoublings = 4
 
 // LeaseOf returns the length of a claim's lease. Beyond Lease, it holds only while no delete waits for it.
 func LeaseOf(claim *logpb.Job) time.Duration {
-	return Lease << min(claim.LeaseDoublings, MaxLeaseDoublings)
+	return Lease<<min(claim.LeaseDoublings, MaxLeaseDoublings) + time.Duration(claim.Renewals)*Lease
 }
 
 // Open returns the open jobs, oldest first. The caller must not change them.
@@ -86,9 +86,26 @@ func (s *State) Claim(claim *logpb.Job, env Env) error {
 		if job.Kind != Compaction || job.Into != "" || len(job.Inputs) > 0 {
 			return model.Refuse(model.Invalid, "only a compaction can be claimed")
 		}
+		job.Renewals = 0
 		job.LeaseEnd = spans.Plus(env.Clock.Now, int64(LeaseOf(job)))
 		return nil
 	})
+}
+
+// Renew lengthens a claim's lease, if that is about to end.
+func (s *State) Renew(id []byte, env Env) error {
+	claim := s.Job(id)
+	switch {
+	case claim == nil || claim.Kind != Compaction:
+		return model.Refuse(model.Fenced, "the claim is not open")
+	case claim.LeaseEnd > spans.Plus(env.Clock.Now, int64(Lease)):
+		return model.Refuse(model.Conflict, "the claim has over a lease left")
+	}
+	renewed := proto.CloneOf(claim)
+	renewed.Renewals, renewed.LeaseEnd = claim.Renewals+1, spans.Plus(claim.LeaseEnd, int64(Lease))
+	s.open = slices.Clone(s.open)
+	s.open[slices.Index(s.open, claim)] = renewed
+	return nil
 }
 
 // openAll lets the jobs collide with the rollups of terms before since.

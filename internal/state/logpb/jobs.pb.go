@@ -265,6 +265,7 @@ type JobsCommand struct {
 	//	*JobsCommand_Undo
 	//	*JobsCommand_Copy_
 	//	*JobsCommand_HashTags_
+	//	*JobsCommand_Renew
 	Change        isJobsCommand_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -397,6 +398,15 @@ func (x *JobsCommand) GetHashTags() *JobsCommand_HashTags {
 	return nil
 }
 
+func (x *JobsCommand) GetRenew() []byte {
+	if x != nil {
+		if x, ok := x.Change.(*JobsCommand_Renew); ok {
+			return x.Renew
+		}
+	}
+	return nil
+}
+
 type isJobsCommand_Change interface {
 	isJobsCommand_Change()
 }
@@ -442,6 +452,11 @@ type JobsCommand_HashTags_ struct {
 	HashTags *JobsCommand_HashTags `protobuf:"bytes,132,opt,name=hash_tags,json=hashTags,proto3,oneof"`
 }
 
+type JobsCommand_Renew struct {
+	// From level 8: the id of an open claim, whose lease grows by the usual one.
+	Renew []byte `protobuf:"bytes,850,opt,name=renew,proto3,oneof"`
+}
+
 func (*JobsCommand_Order) isJobsCommand_Change() {}
 
 func (*JobsCommand_Intent) isJobsCommand_Change() {}
@@ -461,6 +476,8 @@ func (*JobsCommand_Undo) isJobsCommand_Change() {}
 func (*JobsCommand_Copy_) isJobsCommand_Change() {}
 
 func (*JobsCommand_HashTags_) isJobsCommand_Change() {}
+
+func (*JobsCommand_Renew) isJobsCommand_Change() {}
 
 // Order is what an operator asks for.
 type Order struct {
@@ -2228,7 +2245,9 @@ type Job struct {
 	// Of a claim, from level 6: how often the usual lease is doubled.
 	LeaseDoublings uint32 `protobuf:"varint,310,opt,name=lease_doublings,json=leaseDoublings,proto3" json:"lease_doublings,omitempty"`
 	// Set at apply: how many of the outputs are keys that a Copy has added.
-	Copies        uint32 `protobuf:"varint,311,opt,name=copies,proto3" json:"copies,omitempty"`
+	Copies uint32 `protobuf:"varint,311,opt,name=copies,proto3" json:"copies,omitempty"`
+	// Of a claim, set at apply: how often its lease has been renewed.
+	Renewals      uint32 `protobuf:"varint,850,opt,name=renewals,proto3" json:"renewals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2420,6 +2439,13 @@ func (x *Job) GetLeaseDoublings() uint32 {
 func (x *Job) GetCopies() uint32 {
 	if x != nil {
 		return x.Copies
+	}
+	return 0
+}
+
+func (x *Job) GetRenewals() uint32 {
+	if x != nil {
+		return x.Renewals
 	}
 	return 0
 }
@@ -6523,7 +6549,7 @@ var File_keelson_log_v1_jobs_proto protoreflect.FileDescriptor
 
 const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\n" +
-	"\x19keelson/log/v1/jobs.proto\x12\x0ekeelson.log.v1\x1a\x1ckeelson/log/v1/objects.proto\x1a\x1bkeelson/log/v1/roster.proto\"\xd5\b\n" +
+	"\x19keelson/log/v1/jobs.proto\x12\x0ekeelson.log.v1\x1a\x1ckeelson/log/v1/objects.proto\x1a\x1bkeelson/log/v1/roster.proto\"\xee\b\n" +
 	"\vJobsCommand\x12-\n" +
 	"\x05order\x18\x01 \x01(\v2\x15.keelson.log.v1.OrderH\x00R\x05order\x120\n" +
 	"\x06intent\x18\x02 \x01(\v2\x16.keelson.log.v1.IntentH\x00R\x06intent\x12+\n" +
@@ -6534,7 +6560,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04note\x18F \x01(\v2 .keelson.log.v1.JobsCommand.NoteH\x00R\x04note\x12/\n" +
 	"\x04undo\x18\x82\x01 \x01(\v2\x18.keelson.log.v1.UndoStepH\x00R\x04undo\x127\n" +
 	"\x04copy\x18\x83\x01 \x01(\v2 .keelson.log.v1.JobsCommand.CopyH\x00R\x04copy\x12D\n" +
-	"\thash_tags\x18\x84\x01 \x01(\v2$.keelson.log.v1.JobsCommand.HashTagsH\x00R\bhashTags\x1a*\n" +
+	"\thash_tags\x18\x84\x01 \x01(\v2$.keelson.log.v1.JobsCommand.HashTagsH\x00R\bhashTags\x12\x17\n" +
+	"\x05renew\x18\xd2\x06 \x01(\fH\x00R\x05renew\x1a*\n" +
 	"\x04Copy\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\fR\x03job\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x1a\x91\x02\n" +
@@ -6753,7 +6780,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04jobs\x18\x03 \x03(\v2\x13.keelson.log.v1.JobR\x04jobs\x12\x12\n" +
 	"\x04each\x18\x04 \x01(\bR\x04each\x12\x1e\n" +
 	"\n" +
-	"beside_old\x18\xe2\x04 \x01(\bR\tbesideOld\"\x93\x05\n" +
+	"beside_old\x18\xe2\x04 \x01(\bR\tbesideOld\"\xb0\x05\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.keelson.log.v1.JobKindR\x04kind\x12\x12\n" +
@@ -6781,7 +6808,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x06member\x18x \x01(\x06R\x06member\x12\x13\n" +
 	"\x04void\x18\x82\x01 \x01(\bR\x04void\x12(\n" +
 	"\x0flease_doublings\x18\xb6\x02 \x01(\rR\x0eleaseDoublings\x12\x17\n" +
-	"\x06copies\x18\xb7\x02 \x01(\rR\x06copies\"\x92\x02\n" +
+	"\x06copies\x18\xb7\x02 \x01(\rR\x06copies\x12\x1b\n" +
+	"\brenewals\x18\xd2\x06 \x01(\rR\brenewals\"\x92\x02\n" +
 	"\x06JobEnd\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x121\n" +
 	"\x06result\x18\x02 \x01(\v2\x19.keelson.log.v1.JobResultR\x06result\x12\x18\n" +
@@ -7375,6 +7403,7 @@ func file_keelson_log_v1_jobs_proto_init() {
 		(*JobsCommand_Undo)(nil),
 		(*JobsCommand_Copy_)(nil),
 		(*JobsCommand_HashTags_)(nil),
+		(*JobsCommand_Renew)(nil),
 	}
 	file_keelson_log_v1_jobs_proto_msgTypes[1].OneofWrappers = []any{
 		(*Order_Set)(nil),

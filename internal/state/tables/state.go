@@ -152,6 +152,8 @@ func (s *State) apply(command *logpb.JobsCommand, env jobs.Env) error {
 		return s.jobs.Claim(change.Claim, env)
 	case *logpb.JobsCommand_Copy_:
 		return s.jobs.ReserveCopy(change.Copy, env)
+	case *logpb.JobsCommand_Renew:
+		return s.jobs.Renew(change.Renew, env)
 	case *logpb.JobsCommand_End:
 		return s.end(change.End, env)
 	case *logpb.JobsCommand_Ends_:

@@ -48,5 +48,5 @@ func TestAnUploadIsStoredInTheEndThoughEachAnswerTakesOver20Seconds(t *testing.T
 		}
 		wrong = fmt.Errorf("attempt %d was given up: %w", attempt+1, wrong)
 	}
-	known.Bug(t, wrong, "attempt 2 was given up")
+	wantError(t, wrong, nil)
 }

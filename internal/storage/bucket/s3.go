@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
@@ -32,8 +33,9 @@ type S3 struct {
 	copies   Copies
 	// heedsCondition is nil until a conditional delete has been tried.
 	heedsCondition atomic.Pointer[bool]
-	// patiently is the option of a listing, whose caller sets the only limit.
+	// patiently is the option of a listing, whose caller sets the only limit. Writes have it too until slowUntil, in Unix nanoseconds.
 	patiently func(*s3.Options)
+	slowUntil atomic.Int64
 	versions  *shedder
 }
 
@@ -78,7 +80,12 @@ func (s *S3) put(ctx context.Context, r Request) (Reply, error) {
 	if r.flaw != noFlaw {
 		ctx = context.WithValue(ctx, flawedKey{}, r.flaw)
 	}
+	began := time.Now()
+	defer s.notePut(began)
 	out, err := s.client.PutObject(ctx, in, withContentMD5(r.flaw), func(o *s3.Options) {
+		if began.UnixNano() < s.slowUntil.Load() {
+			s.patiently(o)
+		}
 		if o.HTTPClient = (followsUploads{o.HTTPClient, r.Moved}); r.flaw == lateBody {
 			o.HTTPClient = delaysBodies{o.HTTPClient}
 		}
@@ -87,6 +94,14 @@ func (s *S3) put(ctx context.Context, r Request) (Reply, error) {
 		return Reply{}, fmt.Errorf("put %s: %w", r.Key, classify(err))
 	}
 	return Reply{ETag: *out.ETag}, nil
+}
+
+// notePut lifts answerTimeout from the next writes if one has taken that long. Otherwise a store that always does would take none.
+func (s *S3) notePut(began time.Time) {
+	const slowSpell = 10 * time.Minute
+	if now := time.Now(); now.Sub(began) >= answerTimeout {
+		s.slowUntil.Store(now.Add(slowSpell).UnixNano())
+	}
 }
 
 func (s *S3) deleteBatch(ctx context.Context, keys []string) error {

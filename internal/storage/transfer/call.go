@@ -255,6 +255,9 @@ func (c *call) send(ctx context.Context, now time.Time) {
 	ctx, a.cancel = context.WithCancel(ctx)
 	c.underWay = append(c.underWay, a)
 	waited, policy := now.Sub(c.began), c.attempts.policy
+	if isFirst && policy.persists && policy.timeout > 0 { // Its copies get past a loss, so it can wait for a store that is slow.
+		policy.timeout = max(policy.timeout, slowestWrite)
+	}
 	c.runtime.NewGroup().Go(func() {
 		request, sent := c.request, now
 		if c.newKey != nil && !isFirst {

@@ -69,6 +69,8 @@ const (
 	// A write is given up after writeTimeout, and timeoutSlack times the time for its bytes.
 	writeTimeout = 24 * time.Second
 	timeoutSlack = 160
+	// The first request of a write that persists gets at least slowestWrite.
+	slowestWrite = 2 * time.Minute
 	// A job that fails soon lets a writer with a better route take the lead.
 	patience, jobPatience = 2 * time.Second, 600 * time.Millisecond
 
