@@ -27,7 +27,7 @@ const (
 
 	// So many calls in a row may get through by luck, for a writer whose own requests have failed within its last
 	// recentCalls, and for any other.
-	luckyCalls, luckyFirstCalls = 12, 4
+	luckyCalls, luckyFirstCalls = 16, 4
 	recentCalls                 = 24
 	// stumbleCost is added to that time for each of those calls in which a request failed.
 	stumbleCost = timers.Retry / 2

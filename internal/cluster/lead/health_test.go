@@ -1,6 +1,7 @@
 package lead
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -40,5 +41,16 @@ func TestOneQuickerCallToASlowBucketDoesNotShortenAWritersLuck(t *testing.T) {
 	}
 	if got, want := m.luck(), luckyFirstCalls*3*time.Second; got != want {
 		t.Errorf("luck lasts %v, want %v", got, want)
+	}
+}
+
+// While the leader is in doubt, a follower calls at each timers.Retry.
+func TestAWriterWhoseRequestHasFailedSeldomGetsThroughByLuck(t *testing.T) {
+	var m Meter
+	m.Calling()
+	m.Stumbled()
+	m.Called(nil)
+	if odds := math.Pow(0.7, float64(m.luck()/timers.Retry)); odds > 0.005 {
+		t.Errorf("on a bucket that fails three calls in ten, its luck lasts with odds of %.4f", odds)
 	}
 }
