@@ -29,6 +29,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 
 - [The baseline, and how to measure against it](baseline.md): How fast was the plain design?
 - [Failing over in tens of milliseconds](failover.md): Why is there no random election timeout?
+- [How long to wait for a silent leader](silence.md): A longer wait, or one that is remembered?
 - [The lead is held by results](lead.md): When should a leader that is alive give way?
 - [The size of the code that decides the lead](lead-size.md): Would fewer rules do?
 - [One policy for the lead](lead-policy.md): How were those rules brought into one?

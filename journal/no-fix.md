@@ -97,6 +97,8 @@ A database that gives its rows the index from `Reserve`, and returns that from `
 
 ## A leader's first short pause costs a term
 
+The aim of 70 ms [has since been given up](silence.md), and this holds only with `--min-silence 40ms`.
+
 For 60 ms a pause and a freeze are the same silence, and up to a heartbeat more of it. A freeze is to be over in 70 ms, which several tests hold. A wait of 100 ms would keep the term, and fail those.
 So `TestPatienceFitsTheJitterSeen` keeps its two shorter pauses, `TestPatienceFitsTheJitterSeenWithNoWarning` has the ladder without them at the cost of one term, and `TestAFirstShortPauseCostsNoMoreThanAFreeze` holds the bound.
 

@@ -7,10 +7,11 @@
 its open changes to another writer. It never hears the first writer's refusal, and the second one's says nothing of the first attempt. So "unknown" is true, and loses nothing, but P4 promises a refusal.
 The logs of that run do not show the change of feed. The simulator gives the same answer with a pause of 400 ms, and a refusal without it.
 
-**Not fixed, and not tried.** The reader could keep the old feed open until it has that writer's answers. That changes the timing of every failover of a feed.
+**Fix.** A reader with open requests keeps its feed for up to 1.5 s of silence, if a leader is known and every live writer has been stale for 3 s. That is how a cluster that refuses looks, and no other source has more to give then.
+Keeping the old feed beside a new one would have changed every failover of a feed. A longer pause still leaves the outcome unknown.
 [A follower's twin of this bug](short-pause-turns-a-refusal-into-doubt.md) is fixed.
 
-**Test.** `TestAChangeThroughAReaderIsRefusedThoughItsWriterPauses` is expected to fail. A host that pauses a writer for that long can also fail the test that found it.
+**Test.** `TestAChangeThroughAReaderIsRefusedThoughItsWriterPauses`.
 
 **A case of it that is fixed.** `TestRunbookUpgradeAndRollBack` failed once in five whole runs: a commit with only a certificate came through a reader during a transfer, and got "unknown".
 Every writer refuses such a change, but the reader used to ask one, and a feed that closed then left it in doubt. The client did not go on to a writer, as it does after a refusal.

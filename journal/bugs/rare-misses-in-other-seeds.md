@@ -1,6 +1,6 @@
 # Five scripts miss their bounds in rare seeds
 
-**Open.** The simulator found three in the scripts of the lead, after one more chore of the leader (`awaitVersions`) had changed what each seed draws.
+The simulator found three in the scripts of the lead, after one more chore of the leader (`awaitVersions`) had changed what each seed draws.
 
 | Script | Shift | Miss | Other shifts that fail, at ad291e16 and now |
 |---|---|---|---|
@@ -8,10 +8,15 @@
 | `TestTheNextSuccessorStandsWhenTheFirstIsLostToo` | 15000 | A change takes 50.75 ms, where 50 are allowed | 0 and 0 of 100 |
 | `TestABucketThatIsFlakyForAllMovesNothing` | 16000 | One new term in two minutes | 0 and 0 of 60 |
 
-The first is shown to be older than that chore. The other two are too rare for these counts to tell. The chore does nothing in those scripts but sleep.
+They were first marked as expected failures. Each was then traced in the commit that drew it, and no seed of the lead's scripts is marked now.
 
-Without the chore's own task all three pass. That was not taken, since it would only draw other seeds and hide them. No cause was traced, for lack of time.
-Each of the three seeds is played as an expected failure that must have the words of its miss, by `TestTheScriptsOfTheLeadPassInTheirRarestSeeds`. The bounds, and every other seed, are as they were.
+| Miss | Cause | Fix | Test |
+|---|---|---|---|
+| 14.8 s | The first changes were saved after 10.6 s. But one sync had taken over twice the usual time, so its voter passed for dead, and 300 ms later the leader called them all unknown. | What has been sent is given one usual sync more. | `TestOneLongSyncLeavesNoChangeInDoubt` |
+| 50.75 ms | The new leader waited 20 ms for a strong quorum, before it turned to the ledger. The writer that it waited for had lost power with the old leader, and still passed for live. | It waits only for voters that it has heard since that leader was lost. | `TestANewLeaderWaitsForNoVoterThatWasLostWithTheLast` |
+| One term | Every call of the leader failed for 1.26 s, while a follower with one earlier failure got through each time. Twelve calls do that once in 70 times. | Such a follower needs 16, which is once in 300, and the leader's failures must last 0.4 s longer too. A real handover to it is that much later. | `TestAWriterWhoseRequestHasFailedSeldomGetsThroughByLuck` |
+
+The third can only be made rarer. Such a run cannot be told from a leader that alone has lost the bucket, which must give way within 5 s.
 
 Two scripts of maintenance miss as well, and `TestTheScriptsOfMaintenancePassInTheirRarestSeeds` plays those. `TestThrottlingDoesNotMultiplyTheRequests` makes 436 requests at shift 13000, where 430 are allowed, and `TestABucketThatFailsMostRequestsOfAllMovesNothing` costs a term at shift 15000.
 Neither was traced, and it is not known which change drew them. The first has no subtests, so at that one shift its other five combinations go unchecked.

@@ -229,11 +229,11 @@ var releasedBugs = []plant{
 // missingRules each take out one of the rules that keep an old disk harmless, or the voters agreed.
 var missingRules = []plant{
 	// On real processes these tests wait 500 ms for a silent leader, and so would not notice.
-	{"a leader is silent for 200 ms in every 5 s", "", []string{
+	{"a leader is silent for 440 ms in every 5 s", "", []string{
 		"ASickLeaderLosesTheLeadOnce", "TheLeadStaysPutWhenEveryWriterIsSick", "OneBadLinkCausesNoElection",
 		"ALongHeldSyncRaisesAnAlarmAndCostsOneTerm", "RestartingAFollowerCostsNoTerm", "ABucketThatThrottlesEveryoneMovesNoLead",
 	}, []edit{
-		{"cluster/voter/messages.go", "to == nil {\n\t\treturn\n\t}\n\tswitch m.GetType() {", "to == nil || c.leading != nil && c.awake%(50*timers.Retry) > 48*timers.Retry {\n\t\treturn\n\t}\n\tswitch m.GetType() {"},
+		{"cluster/voter/messages.go", "to == nil {\n\t\treturn\n\t}\n\tswitch m.GetType() {", "to == nil || c.leading != nil && c.awake%(50*timers.Retry) > 456*timers.Heartbeat {\n\t\treturn\n\t}\n\tswitch m.GetType() {"},
 	}},
 	{"a spoiled batch passes for a torn one", "", []string{"WritersWithSpoiledBatchesWaitForTheOneThatMayHoldThem", "NoSpoiledBatchesLoseAChangeThatOneLogStillHolds"}, []edit{
 		{"storage/log/segment/dir.go", "n.spoiledFrom(segment, p.end)", "false"},
