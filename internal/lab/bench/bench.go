@@ -50,8 +50,9 @@ type Options struct {
 
 	Originals int `default:"100000" help:"Parquet files that are adopted." json:"-"`
 
-	History time.Duration `default:"24h" help:"The range of the longest dashboard panels." json:"-"`
-	Settle  time.Duration `default:"40s" help:"How long the dashboards' files must stay the same before they are queried." json:"-"`
+	History   time.Duration `default:"24h" help:"The range of the longest dashboard panels." json:"-"`
+	Settle    time.Duration `default:"40s" help:"How long the dashboards' files must stay the same before they are queried." json:"-"`
+	Multiples []uint        `help:"Offer these multiples of the dashboards' mix in turn, with no fault, as in 1,2,4,10." json:"multiples,omitempty"`
 
 	Changes int `default:"1000000" help:"Changes with which the ceiling is measured." json:"-"`
 	Planted int `default:"10000000" help:"Files in the catalog that the crowd joins, and in the large copy." json:"-"`
@@ -147,6 +148,9 @@ func (r *run) measure(ctx context.Context, system System, scenarios []scenario) 
 	r.tell("starting %s", system.Name())
 	if scenarios[0].name == "overload" {
 		scarce[r.Resource](&r.Setup)
+	}
+	if strings.HasPrefix(scenarios[0].name, "dashboard") && r.ReaderMemory == 0 {
+		r.ReaderMemory = dashboardReaderMemory
 	}
 	if r.cluster, err = system.Start(ctx, r.Setup, scenarios[0].fault); err != nil {
 		return r.skipIfUnsupported(err, scenarios...)

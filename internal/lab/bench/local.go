@@ -80,8 +80,8 @@ func (l Local) Start(ctx context.Context, setup Setup, f Fault) (Cluster, error)
 			if n.Role == model.Reader && l.SmallReaders {
 				n.Env = append(n.Env, "GOMAXPROCS=2")
 			}
-			if n.Role == model.Writer && setup.WriterMemory > 0 {
-				n.Env = append(n.Env, fmt.Sprintf("GOMEMLIMIT=%dMiB", setup.WriterMemory*9/10)) // Every release reads this.
+			if memory := map[model.Role]int{model.Writer: setup.WriterMemory, model.Reader: setup.ReaderMemory}[n.Role]; memory > 0 {
+				n.Env = append(n.Env, fmt.Sprintf("GOMEMLIMIT=%dMiB", memory*9/10)) // Every release reads this.
 			}
 			if f == slowBucket {
 				firstNode.Do(func() { sharedEndpoint = n.S3Endpoint })

@@ -19,7 +19,7 @@ type Maintenance struct {
 	RandomValues bool            `help:"Send random readings, which do not compress, instead of smooth ones." json:"random_values"`
 	Gzip         bool            `help:"Compress the farm's posts, as Telegraf does." json:"gzip,omitempty"`
 	Queries      int             `help:"Dashboard queries a second: on the farm's first rollup, or in the dashboards' mix." json:"queries"`
-	Alerts       int             `help:"Alerts a second beside the dashboards' mix. Each asks for the last five minutes of a turbine or a site." json:"alerts,omitempty"`
+	Alerts       int             `help:"Alerts a second beside the dashboards' mix. Each asks for the last five minutes of one field of a turbine or a site." json:"alerts,omitempty"`
 	Window       []time.Duration `default:"1m" help:"Widths of the farm's chain of rollups, as in 1m,1h,24h." json:"-"`
 	Windows      int             `default:"3" help:"Windows of the first width that each stretch on the farm lasts." json:"windows"`
 	Keep         time.Duration   `default:"10m" help:"Retention of the farm's raw points." json:"-"`

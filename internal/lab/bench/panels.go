@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"math"
 	"strconv"
 	"strings"
 	"time"
@@ -19,11 +18,13 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// panel is one kind of dashboard query about a fleet's power.
+// panel is one kind of dashboard query about a field of a fleet.
 type panel struct {
 	*fleetModel
-	name string
-	// It shows so long a range in steps. With no step, it shows the last value of every turbine.
+	name  string
+	field int
+	// It shows the means of so long a range in steps. With no step, it shows a selector of the turbines.
+	selector     selector
 	length, step time.Duration
 	// oneTurbine is set if it shows another turbine each time, and oneSite if another site. Otherwise it shows every site.
 	oneTurbine, oneSite bool
@@ -45,18 +46,7 @@ func (m *fleetModel) panels(history time.Duration) (all []panel) {
 		all = append(all, p, twin)
 	}
 	site := panel{fleetModel: m, name: "site-long", length: history, step: 10 * time.Minute, oneSite: true}
-	return append(all, panel{fleetModel: m, name: "latest", length: history}, site)
-}
-
-// rule returns the panel of an alert, and its number for ask. Each turbine and each site has one, and they take turns.
-func (m *fleetModel) rule(turn int) (p panel, n int) {
-	p = panel{fleetModel: m, name: "alert", length: 5 * time.Minute, step: time.Minute}
-	n = turn % (m.feed.Turbines() + m.feed.Gateways)
-	if p.oneSite = n%(m.perSite()+1) == 0; p.oneSite {
-		return p, n / (m.perSite() + 1)
-	}
-	p.oneTurbine = true
-	return p, n - n/(m.perSite()+1) - 1
+	return append(all, panel{fleetModel: m, name: "latest", length: history, selector: latest}, site)
 }
 
 // panelAnswer is what a reader gave a panel. Its judge is not timed, and is given an instant up to which the reader had every
@@ -85,7 +75,7 @@ func (p panel) ask(ctx context.Context, reader *keelsonNode, n int, end time.Tim
 
 func (p panel) askRPC(ctx context.Context, reader *keelsonNode, turbine int, span model.Span) (panelAnswer, error) {
 	request := &api.QueryRequest{
-		Table: p.feed.Table + byMinute, Field: p.feed.Fields[0], Every: durationpb.New(p.step),
+		Table: p.feed.Table + byMinute, Field: p.feed.Fields[p.field], Every: durationpb.New(p.step),
 		MinTime: api.TimeOf(span.Min), MaxTime: api.TimeOf(span.Max), GroupBy: []string{turbines.SiteTag},
 	}
 	if p.oneTurbine {
@@ -102,13 +92,13 @@ func (p panel) askRPC(ctx context.Context, reader *keelsonNode, turbine int, spa
 	}}, err
 }
 
-// want returns the power of the step that begins at an instant, as far as it lies within a span.
+// want returns the summary of the step that begins at an instant, as far as it lies within a span.
 func (p panel) want(site string, turbine int, start int64, within model.Span) summary {
 	step := model.Span{Min: max(start, within.Min), Max: min(start+int64(p.step)-1, within.Max)}
 	if p.oneTurbine {
-		return p.sum(turbine/p.perSite(), turbine, step)
+		return p.sum(p.field, turbine/p.perSite(), turbine, step)
 	}
-	return p.sum(numberIn(cmp.Or(p.site, site)), turbine, step)
+	return p.sum(p.field, numberIn(cmp.Or(p.site, site)), turbine, step)
 }
 
 // numberIn returns the number of a site or a turbine.
@@ -157,14 +147,18 @@ func (p panel) statement(turbine int, span model.Span) string {
 	function, where := "mean", fmt.Sprintf("time >= %dms and time <= %dms", span.Min/1e6, span.Max/1e6)
 	groups := fmt.Sprintf(`time(%.0fm), "site"::tag fill(null)`, p.step.Minutes())
 	switch {
-	case p.step == 0:
+	case p.selector == latest:
 		function, groups = "last", `"turbine"::tag`
+	case p.selector == peaks:
+		function, where, groups = "max", fmt.Sprintf(`("site"::tag = '%s') AND %s`, p.site, where), `"turbine"::tag`
+	case p.selector == ranking:
+		return fmt.Sprintf(`SELECT top("mean", "turbine", %d) FROM (SELECT mean(%q) FROM %q WHERE %s GROUP BY "turbine"::tag)`, ranked, p.feed.Fields[p.field], p.feed.Table, where)
 	case p.oneSite:
 		where, groups = fmt.Sprintf(`("site"::tag = '%s') AND %s`, p.site, where), fmt.Sprintf("time(%.0fm) fill(null)", p.step.Minutes())
 	case p.oneTurbine:
 		where, groups = fmt.Sprintf(`("turbine"::tag =~ /^%s$/) AND %s`, turbines.Turbine(turbine), where), fmt.Sprintf("time(%.0fm) fill(null)", p.step.Minutes())
 	}
-	return fmt.Sprintf("SELECT %s(%q) FROM %q WHERE %s GROUP BY %s ORDER BY time ASC", function, p.feed.Fields[0], p.feed.Table, where, groups)
+	return fmt.Sprintf("SELECT %s(%q) FROM %q WHERE %s GROUP BY %s ORDER BY time ASC", function, p.feed.Fields[p.field], p.feed.Table, where, groups)
 }
 
 func (p panel) askInfluxQL(ctx context.Context, reader *keelsonNode, turbine int, span model.Span) (panelAnswer, error) {
@@ -173,54 +167,48 @@ func (p panel) askInfluxQL(ctx context.Context, reader *keelsonNode, turbine int
 		return panelAnswer{}, err
 	}
 	return panelAnswer{read.Staleness, func(settled int64) error {
+		settled = min(settled, span.Max)
+		if p.selector == ranking {
+			return p.judgeRanking(parseRanking(body), sampleOf(span), span, settled)
+		}
 		var parsed struct {
 			Results [1]struct{ Series []influxSeries }
 		}
 		if err := json.Unmarshal(body, &parsed); err != nil || len(parsed.Results[0].Series) == 0 {
 			return fmt.Errorf("it is %.200s", body)
 		}
-		if p.step == 0 {
-			return p.judgeLatest(parsed.Results[0].Series, span, min(settled, span.Max))
+		switch series := parsed.Results[0].Series; p.selector {
+		case latest:
+			return p.judgeLatest(series, span, settled)
+		case peaks:
+			return p.judgePeaks(series, sampleOf(span), span, settled)
+		default:
+			return p.judgeMeans(series, turbine, span, settled)
 		}
-		return p.judgeMeans(parsed.Results[0].Series, turbine, span, min(settled, span.Max))
 	}}, nil
 }
 
-// judgeMeans holds each mean between two bounds, which are equal in a step that is settled. No reading is negative.
-func (p panel) judgeMeans(all []influxSeries, turbine int, span model.Span, settled int64) error {
+// mayBeMean holds a mean between the bounds that follow from the settled points and from all. No reading is negative.
+func mayBeMean(mean float64, least, most summary) bool {
 	const rounding = 1 + 1e-9
+	return 100*mean*float64(most.count)*rounding >= float64(least.sum) && 100*mean*float64(max(least.count, 1)) <= float64(most.sum)*rounding
+}
+
+func (p panel) judgeMeans(all []influxSeries, turbine int, span model.Span, settled int64) error {
 	rows := 0
 	for _, series := range all {
 		for _, row := range series.Values {
-			start, mean := int64(row[0])*1e6, row[1]*100
+			start, mean := int64(row[0])*1e6, row[1]
 			most := p.want(series.Tags.Site, turbine, start, span)
 			least := most
 			if start+int64(p.step) > settled && settled < span.Max {
 				least = p.want(series.Tags.Site, turbine, start, model.Span{Min: span.Min, Max: settled})
 			}
-			if mean*float64(most.count)*rounding < float64(least.sum) || mean*float64(max(least.count, 1)) > float64(most.sum)*rounding {
+			if !mayBeMean(mean, least, most) {
 				return fmt.Errorf("%+v has %f for a step from %+v to %+v", series.Tags, row, least, most)
 			}
 			rows++
 		}
 	}
 	return p.checkRows(rows, span)
-}
-
-func (p panel) judgeLatest(all []influxSeries, span model.Span, settled int64) error {
-	earliest := p.lastTimes(settled)
-	for _, series := range all {
-		line := turbines.Line{Turbine: numberIn(series.Tags.Turbine), Time: int64(series.Values[0][0]) * 1e6}
-		if line.Time >= p.feed.Start { // The answer leaves out the part of a millisecond by which the gateway's clock is off.
-			line.Time += int64(line.Turbine/p.perSite()) * int64(time.Second) / int64(p.feed.Gateways) % 1e6
-		}
-		if line.Time < earliest[line.Turbine] || line.Time > span.Max || series.Values[0][1] != float64(p.feed.Hundredths(line, 0))/100 {
-			return fmt.Errorf("%+v has %f, and reported at %d", series.Tags, series.Values, earliest[line.Turbine])
-		}
-		earliest[line.Turbine] = math.MaxInt64 // It may not come twice.
-	}
-	if len(all) != len(earliest) {
-		return fmt.Errorf("it has %d turbines of %d", len(all), len(earliest))
-	}
-	return nil
 }

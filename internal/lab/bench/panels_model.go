@@ -16,7 +16,7 @@ import (
 // everyTurbine stands for all of a site's turbines.
 const everyTurbine = -1
 
-// fleetModel knows the power that a fleet has reported. Its history has one reading a minute from each turbine, which
+// fleetModel knows what a fleet has reported. Its history has one reading a minute from each turbine, which
 // makes rollups of full size. From the feed's start on, the fleet reports at its full rate.
 type fleetModel struct {
 	feed turbines.Feed
@@ -27,9 +27,20 @@ type fleetModel struct {
 
 type tick struct {
 	span  model.Span
-	sites []summary
+	sites []siteTick
+}
+
+// siteTick has the sums of each field of a site. They are made when they are first needed.
+type siteTick struct {
+	once   sync.Once
+	fields []fieldTick
+}
+
+type fieldTick struct {
+	summary
 	// running is made for the first range that cuts the tick, since thousands of those may follow.
-	running func() []runningSums
+	once    sync.Once
+	running runningSums
 }
 
 // runningSums has a site's readings of a tick in order of time, each with the sum of those before it.
@@ -42,16 +53,27 @@ func (r runningSums) within(span model.Span) summary {
 	return summary{count: int64(to - from), sum: r.sums[to] - r.sums[from]}
 }
 
-func (m *fleetModel) runningSumsOf(t tick) []runningSums {
-	sites := make([]runningSums, len(t.sites))
-	for site := range sites {
+func (m *fleetModel) sumsOf(t tick, site int) []fieldTick {
+	s := &t.sites[site]
+	s.once.Do(func() {
+		s.fields = make([]fieldTick, len(m.feed.Fields))
+		for field := range s.fields {
+			s.fields[field].summary = m.sumLines(t, field, site, everyTurbine, t.span)
+		}
+	})
+	return s.fields
+}
+
+func (m *fleetModel) runningSumsOf(t tick, field, site int) runningSums {
+	f := &m.sumsOf(t, site)[field]
+	f.once.Do(func() {
 		r := runningSums{sums: []int64{0}}
 		for _, line := range slices.SortedFunc(m.lines(t, site, everyTurbine), func(a, b turbines.Line) int { return cmp.Compare(a.Time, b.Time) }) {
-			r.times, r.sums = append(r.times, line.Time), append(r.sums, r.sums[len(r.times)]+m.feed.Hundredths(line, 0))
+			r.times, r.sums = append(r.times, line.Time), append(r.sums, r.sums[len(r.times)]+m.feed.Hundredths(line, field))
 		}
-		sites[site] = r
-	}
-	return sites
+		f.running = r
+	})
+	return f.running
 }
 
 func (m *fleetModel) perSite() int { return m.feed.Turbines() / m.feed.Gateways }
@@ -59,16 +81,11 @@ func (m *fleetModel) perSite() int { return m.feed.Turbines() / m.feed.Gateways 
 // extend adds ticks of a width, from one instant until another.
 func (m *fleetModel) extend(from, until time.Time, width time.Duration) {
 	for ; from.Before(until); from = from.Add(width) {
-		t := tick{span: spanAround(from.UnixNano(), width), sites: make([]summary, m.feed.Gateways)}
-		t.running = sync.OnceValue(func() []runningSums { return m.runningSumsOf(t) })
-		for site := range t.sites {
-			t.sites[site] = m.sumLines(t, site, everyTurbine, t.span)
-		}
-		m.ticks = append(m.ticks, t)
+		m.ticks = append(m.ticks, tick{spanAround(from.UnixNano(), width), make([]siteTick, m.feed.Gateways)})
 	}
 }
 
-// lines yields the readings of a site, or of one of its turbines, in a tick. Each turbine's are in order.
+// lines yields the readings of a site, or of one of its turbines, in a tick. Those of a series are in order.
 func (m *fleetModel) lines(t tick, site, only int) iter.Seq[turbines.Line] {
 	from, to := site*m.perSite(), (site+1)*m.perSite()
 	if only != everyTurbine {
@@ -76,8 +93,9 @@ func (m *fleetModel) lines(t tick, site, only int) iter.Seq[turbines.Line] {
 	}
 	return func(yield func(turbines.Line) bool) {
 		if t.span.Max-t.span.Min >= int64(time.Second) {
-			for turbine := from; turbine < to; turbine++ {
-				if !yield(turbines.Line{Turbine: turbine, Time: t.span.Min + int64(scatter(turbine)%time.Minute)}) {
+			for n := from * m.feed.Sensors; n < to*m.feed.Sensors; n++ {
+				turbine := n / m.feed.Sensors
+				if !yield(turbines.Line{Turbine: turbine, Sensor: n % m.feed.Sensors, Time: t.span.Min + int64(scatter(turbine)%time.Minute)}) {
 					return
 				}
 			}
@@ -99,10 +117,10 @@ const stride = 7919
 
 func scatter(n int) time.Duration { return time.Duration(n*stride) * time.Millisecond }
 
-func (m *fleetModel) sumLines(t tick, site, turbine int, within model.Span) (s summary) {
+func (m *fleetModel) sumLines(t tick, field, site, turbine int, within model.Span) (s summary) {
 	for line := range m.lines(t, site, turbine) {
 		if within.Holds(line.Time) {
-			s.add(summaryOf(m.feed.Hundredths(line, 0)))
+			s.add(summaryOf(m.feed.Hundredths(line, field)))
 		}
 	}
 	return s
@@ -113,16 +131,16 @@ func (m *fleetModel) ticksIn(span model.Span) []tick {
 	return ticks[:sort.Search(len(ticks), func(i int) bool { return ticks[i].span.Min > span.Max })]
 }
 
-// sum returns the power of a site, or of one of its turbines. A site's has bounds only if the span cuts no tick.
-func (m *fleetModel) sum(site, turbine int, span model.Span) (s summary) {
+// sum returns a field of a site, or of one of its turbines. A site's has bounds only if the span cuts no tick.
+func (m *fleetModel) sum(field, site, turbine int, span model.Span) (s summary) {
 	for _, t := range m.ticksIn(span) {
 		switch {
 		case turbine != everyTurbine:
-			s.add(m.sumLines(t, site, turbine, span))
+			s.add(m.sumLines(t, field, site, turbine, span))
 		case span.Covers(t.span):
-			s.add(t.sites[site])
+			s.add(m.sumsOf(t, site)[field].summary)
 		default:
-			s.add(t.running()[site].within(span))
+			s.add(m.runningSumsOf(t, field, site).within(span))
 		}
 	}
 	return s

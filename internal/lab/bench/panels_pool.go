@@ -36,7 +36,7 @@ type servingReader struct {
 	since time.Time
 }
 
-func newReaderPool(cluster *localCluster, readers []Node) (*readerPool, error) {
+func newReaderPool(cluster *localCluster, readers []Node, replaces bool) (*readerPool, error) {
 	cores, err := ownCores()
 	if err != nil {
 		return nil, err
@@ -48,8 +48,12 @@ func newReaderPool(cluster *localCluster, readers []Node) (*readerPool, error) {
 		}
 		p.serving = append(p.serving, servingReader{keelsonNode: reader.(*keelsonNode), pair: pair})
 	}
-	const fewestOthers = 4
-	if theirs := 2 * (len(readers) + 1); len(cores) >= theirs+fewestOthers {
+	const fewestOthers = 2
+	theirs := 2 * len(readers)
+	if replaces {
+		theirs += 2
+	}
+	if len(cores) >= theirs+fewestOthers {
 		return p, p.pinOthers(cores[theirs:])
 	}
 	return p, nil

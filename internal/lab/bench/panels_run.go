@@ -28,6 +28,8 @@ const (
 	// A history ends in unmergedMinutes that are rolled up one by one, as many as a live one has on average.
 	// Each of its refreshes adds another.
 	unmergedMinutes, refreshes = 7, 8
+	// dashboardReaderMemory is in MiB. With no limit, a cache would never fill.
+	dashboardReaderMemory = 3072
 )
 
 // dashboards times the panels of one fleet.
@@ -58,10 +60,8 @@ func (r *run) showPanels(ctx context.Context, stages ...func(*dashboards, contex
 	if !ok || r.Feed != "A" {
 		return fmt.Errorf("%w: it needs feed A, and a cluster that the benchmark has started", ErrUnsupported)
 	}
-	d := &dashboards{run: r, local: cluster, model: &fleetModel{feed: r.feedOf("fleet")}}
-	d.model.feed.Start = math.MaxInt64 // Only the mix starts the feed.
-	history, end := max(r.History, time.Hour), time.Now().Truncate(time.Minute)
-	d.model.extend(end.Add(-history-(refreshes+2)*time.Minute).Truncate(time.Hour), end, time.Minute)
+	history := max(r.History, time.Hour)
+	d := r.newDashboards(cluster, r.feedOf("fleet"), history)
 	if err := d.load(ctx); err != nil {
 		return err
 	}
@@ -73,21 +73,18 @@ func (r *run) showPanels(ctx context.Context, stages ...func(*dashboards, contex
 	return nil
 }
 
+func (r *run) newDashboards(cluster *localCluster, feed turbines.Feed, history time.Duration) *dashboards {
+	feed.Start = math.MaxInt64 // Only the mix starts the feed.
+	d, end := &dashboards{run: r, local: cluster, model: &fleetModel{feed: feed}}, time.Now().Truncate(time.Minute)
+	d.model.extend(end.Add(-history-(refreshes+2)*time.Minute).Truncate(time.Hour), end, time.Minute)
+	return d
+}
+
 // load writes all of the history but the refreshes, and leaves its files as a fleet that had reported all along would.
 func (d *dashboards) load(ctx context.Context) error {
 	began, raw, row := time.Now(), d.model.feed.Table, Row{Scenario: "dashboards"}
-	err := d.order(ctx, "set the stripe tag", func(ctx context.Context, writer *keelsonNode, id model.ID) error {
-		_, err := writer.maintenance.SetStripe(ctx, connect.NewRequest(&api.SetStripeRequest{Id: id.String(), Table: raw, Tag: turbines.TurbineTag}))
-		return finalIfRefused(err)
-	})
-	if err := errors.Join(err, d.write(ctx, len(d.model.ticks)-unmergedMinutes-refreshes)); err != nil {
+	if err := d.writeAndRollUp(ctx); err != nil {
 		return err
-	}
-	row.ms("write", time.Since(began))
-	for _, t := range []tier{{raw, raw + byMinute, time.Minute}, {raw + byMinute, raw + byHour, time.Hour}} {
-		if err := errors.Join(d.setRollup(ctx, t), d.awaitRollup(ctx, t.table, t.width)); err != nil {
-			return err
-		}
 	}
 	row.ms("rolled_up", time.Since(began))
 	if err := d.awaitMerges(ctx); err != nil {
@@ -106,6 +103,24 @@ func (d *dashboards) load(ctx context.Context) error {
 	return err
 }
 
+// writeAndRollUp makes the windows of the history late, and waits for no merge.
+func (d *dashboards) writeAndRollUp(ctx context.Context) error {
+	raw := d.model.feed.Table
+	err := d.order(ctx, "set the stripe tag", func(ctx context.Context, writer *keelsonNode, id model.ID) error {
+		_, err := writer.maintenance.SetStripe(ctx, connect.NewRequest(&api.SetStripeRequest{Id: id.String(), Table: raw, Tag: turbines.TurbineTag}))
+		return finalIfRefused(err)
+	})
+	if err := errors.Join(err, d.write(ctx, len(d.model.ticks)-unmergedMinutes-refreshes)); err != nil {
+		return err
+	}
+	for _, t := range []tier{{raw, raw + byMinute, time.Minute}, {raw + byMinute, raw + byHour, time.Hour}} {
+		if err := errors.Join(d.setRollup(ctx, t), d.awaitRollup(ctx, t.table, t.width)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // end returns the end of what has been written.
 func (d *dashboards) end() time.Time { return time.Unix(0, d.model.ticks[d.written-1].span.Max+1) }
 
@@ -118,6 +133,7 @@ func (d *dashboards) write(ctx context.Context, minutes int) error {
 		posts.Go(func() error {
 			var text []byte
 			for site := range minute.sites {
+				d.model.sumsOf(minute, site) // The judges have no time for that later.
 				for line := range d.model.lines(minute, site, everyTurbine) {
 					text = d.model.feed.AppendLine(text, line)
 				}

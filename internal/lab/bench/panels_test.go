@@ -1,6 +1,9 @@
 package bench
 
 import (
+	"cmp"
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,7 +18,7 @@ func TestAPanelsJudgeAllowsOnlyUnsettledPointsToBeMissing(t *testing.T) {
 	span := model.Span{Min: m.feed.Start, Max: m.ticks[2].span.Max}
 	shown := model.Span{Min: span.Min, Max: span.Max - int64(100*time.Millisecond)}
 
-	sum := m.sum(0, 7, shown)
+	sum := m.sum(0, 0, 7, shown)
 	means := []influxSeries{{Values: [][2]float64{{float64(start.UnixMilli()), float64(sum.sum) / float64(100*sum.count)}}}}
 	latest := make([]influxSeries, m.feed.Turbines())
 	for turbine, at := range m.lastTimes(shown.Max) {
@@ -32,17 +35,26 @@ func TestAPanelsJudgeAllowsOnlyUnsettledPointsToBeMissing(t *testing.T) {
 	}
 }
 
-func TestEachTurbineAndEachSiteHasOneRule(t *testing.T) {
-	m := &fleetModel{feed: turbines.Feed{Gateways: 3}}
-	seen := map[bool][]int{}
-	for turn := range m.feed.Turbines() + m.feed.Gateways {
-		p, n := m.rule(turn)
-		if seen[p.oneSite] = append(seen[p.oneSite], n); p.oneSite == p.oneTurbine || n != len(seen[p.oneSite])-1 {
-			t.Fatalf("turn %d has number %d of %+v", turn, n, p)
-		}
+func TestTheJudgesOfSelectorsDemandTheRightPoints(t *testing.T) {
+	start := time.Unix(6000, 0)
+	m := &fleetModel{feed: turbines.Feed{Shape: turbines.Shapes()[0], Gateways: 1, Start: start.UnixNano()}}
+	m.extend(start, start.Add(2*time.Second), time.Second)
+	p, span := panel{fleetModel: m, field: 3, site: "s0"}, model.Span{Min: m.feed.Start, Max: m.ticks[1].span.Max}
+	peaks, means := make([]influxSeries, m.perSite()), make([]rankedTurbine, m.perSite())
+	for turbine := range peaks {
+		at, value := p.peakOf(turbine, span)
+		peaks[turbine].Tags.Turbine, peaks[turbine].Values = turbines.Turbine(turbine), influxRows{{float64(at / 1e6), float64(value) / 100}}
+		sum := m.sum(p.field, 0, turbine, span)
+		means[turbine] = rankedTurbine{turbine, float64(sum.sum) / float64(100*sum.count)}
 	}
-	if len(seen[true]) != m.feed.Gateways {
-		t.Errorf("%d sites have a rule", len(seen[true]))
+	slices.SortFunc(means, func(a, b rankedTurbine) int { return cmp.Compare(b.mean, a.mean) })
+	best := means[0].turbine
+	if err := errors.Join(p.judgePeaks(peaks, 7, span, span.Max), p.judgeRanking(means[:ranked], best, span, span.Max)); err != nil {
+		t.Error(err)
+	}
+	peaks[7].Values[0][0]++
+	if p.judgePeaks(peaks, 7, span, span.Max) == nil || p.judgeRanking(means[1:1+ranked], best, span, span.Max) == nil {
+		t.Error("a wrong time or a missing turbine has passed")
 	}
 }
 
@@ -53,9 +65,9 @@ func TestASitesCutSecondIsTheSumOfItsTurbines(t *testing.T) {
 	span := model.Span{Min: start.Add(700 * time.Millisecond).UnixNano(), Max: start.Add(2300 * time.Millisecond).UnixNano()}
 	var want summary
 	for turbine := range m.perSite() {
-		want.add(m.sum(1, m.perSite()+turbine, span))
+		want.add(m.sum(0, 1, m.perSite()+turbine, span))
 	}
-	if got := m.sum(1, everyTurbine, span); want.count == 0 || got.count != want.count || got.sum != want.sum {
+	if got := m.sum(0, 1, everyTurbine, span); want.count == 0 || got.count != want.count || got.sum != want.sum {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }

@@ -27,6 +27,7 @@ type Setup struct {
 	Compactors   int           `default:"1" help:"Compactors to start." json:"compactors"`
 	WriterCores  int           `help:"Pin each writer to so many cores of its own. It needs Linux and taskset." json:"writer_cores,omitempty"`
 	WriterMemory int           `placeholder:"MIB" help:"Limit each writer's memory, as a container of so many MiB would." json:"writer_memory_mib,omitempty"`
+	ReaderMemory int           `placeholder:"MIB" help:"Limit each reader's memory likewise. For dashboards the default is 3072." json:"reader_memory_mib,omitempty"`
 	StoreLimit   int           `help:"Let the bucket take only so many uploads of data a second, and answer the rest with 503." json:"store_limit,omitempty"`
 	StoreLink    int           `placeholder:"MB" help:"Let all uploads of data share a link of so many MB a second." json:"store_link_mb,omitempty"`
 	SyncDelay    time.Duration `help:"Let each sync of a node's disk take this long." json:"sync_delay_ns,omitempty"`
