@@ -13,7 +13,6 @@ import (
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/internal/budget"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -131,9 +130,7 @@ func TestALongFooterThatFitsTheCacheIsFetchedOnce(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	var wrong error
 	if again := objects.long.Load(); again > 0 {
-		wrong = fmt.Errorf("the third query fetched %d bytes of footer again", again)
+		t.Errorf("the third query fetched %d bytes of footer again", again)
 	}
-	known.Bug(t, wrong, "of footer again")
 }
