@@ -80,8 +80,8 @@ func (g *Group) take(extentOf func(byteRange) extent) (err error) {
 			g.extents[i] = extentOf(g.chunks[position].bytes)
 		}
 		if !g.hasStrip(i) && g.shelves(position) {
-			g.strips[i] = stripOf(g.chunks[position].bytes, g.extents[i])
-			g.file.shelf.Keep(g.strips[i].offset, g.strips[i], int64(cap(g.strips[i].data)))
+			g.strips[i] = g.file.stripOf(g.chunks[position].bytes, g.extents[i])
+			g.file.shelf.Keep(g.strips[i])
 		}
 		if g.hasStrip(i) {
 			g.extents[i] = g.strips[i].extent

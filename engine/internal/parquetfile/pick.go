@@ -91,7 +91,7 @@ func (g *Group) decodeDirectory(v *points.Vectors) (*directory, error) {
 		return nil, err
 	}
 	d := directoryOf(v, g.rows)
-	if g.file.shelf.Grow(FooterOffset, d.size()) {
+	if g.file.shelf.GrowFooter(d.size()) {
 		g.directory.Store(d)
 	}
 	return d, nil

@@ -21,13 +21,15 @@ type mapShelf struct {
 
 func (s *mapShelf) Strip(offset int64) *Strip { return s.strips[offset] }
 
-func (s *mapShelf) Keep(offset int64, strip *Strip, bytes int64) {
-	if s.Grow(offset, bytes) {
+func (s *mapShelf) Keep(strip *Strip) {
+	if offset, bytes, _ := strip.Place(); s.GrowFooter(bytes) {
 		s.strips[offset] = strip
 	}
 }
 
-func (s *mapShelf) Grow(_, bytes int64) bool {
+func (s *mapShelf) GrowStrip(_ *Strip, bytes int64) bool { return s.GrowFooter(bytes) }
+
+func (s *mapShelf) GrowFooter(bytes int64) bool {
 	s.bytes += bytes
 	return !s.full
 }

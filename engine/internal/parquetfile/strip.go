@@ -13,19 +13,19 @@ import (
 type Shelf interface {
 	// Strip returns the one that begins at an offset, or nil.
 	Strip(offset int64) *Strip
-	// Keep offers a strip, which takes so much memory.
-	Keep(offset int64, s *Strip, bytes int64)
-	// Grow asks for more memory for a strip, or for the footer if the offset is FooterOffset.
-	Grow(offset, bytes int64) bool
+	// Keep offers a strip.
+	Keep(*Strip)
+	// GrowStrip asks for the memory of a decoded page, and GrowFooter for that of a directory.
+	GrowStrip(s *Strip, bytes int64) bool
+	GrowFooter(bytes int64) bool
 }
-
-// FooterOffset names a file's Reader on its shelf.
-const FooterOffset = -1
 
 // Strip is a column's chunk, which has been checked against the checksum table, with the pages of it that reads of a few series
 // have decoded. It is safe for concurrent use.
 type Strip struct {
 	extent
+	// inTail is set if its bytes are those that came with the footer.
+	inTail bool
 	// pages is set by the first such read, and damage is why that failed.
 	once   sync.Once
 	pages  []stripPage
@@ -39,9 +39,28 @@ type stripPage struct {
 	kept   atomic.Pointer[decodedPage]
 }
 
-// stripOf copies a chunk out of what was fetched with it.
-func stripOf(chunk byteRange, fetched extent) *Strip {
-	return &Strip{extent: extent{chunk.start, slices.Clone(fetched.data[chunk.start-fetched.offset : chunk.end-fetched.offset])}}
+// stripOf copies a chunk out of what was fetched with it, unless that is the tail, which is kept anyway.
+func (r *Reader) stripOf(chunk byteRange, fetched extent) *Strip {
+	s := &Strip{extent: extent{chunk.start, fetched.data[chunk.start-fetched.offset : chunk.end-fetched.offset]}, inTail: chunk.start >= r.object.tail.offset}
+	if !s.inTail {
+		s.data = slices.Clone(s.data)
+	}
+	return s
+}
+
+// Place returns where it begins in its file, and the memory of its stored bytes. That is none if it shares those of the file's Reader.
+func (s *Strip) Place() (offset, bytes int64, inTail bool) {
+	if s.inTail {
+		return s.offset, 0, true
+	}
+	return s.offset, int64(cap(s.data)), false
+}
+
+// DropPages lets go of the decoded ones. It must follow a call of GrowStrip.
+func (s *Strip) DropPages() {
+	for i := range s.pages {
+		s.pages[i].kept.Store(nil)
+	}
 }
 
 // findPages notes where each page of a wanted column lies, unless that has been done.
@@ -95,8 +114,9 @@ func (g *Group) decodedPage(s *Strip, position int, stored *stripPage) *decodedP
 
 	decoded := copyOfPage(v, c)
 	// What a page of strings decodes to depends on the projection.
-	if !c.holdsTexts() && g.file.shelf.Grow(s.offset, decoded.size()) {
-		stored.kept.Store(decoded)
+	// It is stored before it is counted, so that DropPages cannot miss one that is.
+	if !c.holdsTexts() && stored.kept.CompareAndSwap(nil, decoded) && !g.file.shelf.GrowStrip(s, decoded.size()) {
+		stored.kept.Store(nil)
 	}
 	return decoded
 }

@@ -68,7 +68,7 @@ func (e *execution) fitsTimeline(rows float64) bool {
 func (e *execution) resultOfCut(ctx context.Context, part slice) (*partial, error) {
 	whole := part
 	whole.Span = part.window
-	t, err := shared(ctx, e.Snapshot, part, (*timeline).size, func() (t *timeline, err error) {
+	t, err := shared(ctx, e.Snapshot, part, (*timeline).size, func(ctx context.Context) (t *timeline, err error) {
 		err = e.scan(ctx, whole, func(a *aggregate) { t = a.timeline() })
 		if errors.Is(err, errNoTimeline) || errors.Is(err, errNoRoom) {
 			return &timeline{missing: true}, nil

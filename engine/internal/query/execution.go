@@ -202,7 +202,7 @@ func (e *execution) include(ctx context.Context, result *partial) error {
 }
 
 func (e *execution) resultOf(ctx context.Context, part slice) (*partial, error) {
-	return shared(ctx, e.Snapshot, part, (*partial).size, func() (result *partial, err error) {
+	return shared(ctx, e.Snapshot, part, (*partial).size, func(ctx context.Context) (result *partial, err error) {
 		err = e.scan(ctx, part, func(a *aggregate) { result = a.partial() })
 		return result, err
 	})

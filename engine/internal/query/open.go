@@ -142,7 +142,7 @@ func (e *execution) reachOf(ctx context.Context, batches []slice, results []*par
 		keys = append(keys, batches[i].key...)
 	}
 	key := sha256.Sum256(keys)
-	return reading.Result(ctx, e.cache, string(key[:]), func(int) int64 { return 0 }, func() (int, error) {
+	return reading.Result(ctx, e.cache, string(key[:]), func(int) int64 { return 0 }, func(ctx context.Context) (int, error) {
 		return cores.Do(ctx, e.service.cores, func() (int, error) {
 			i := first
 			for i < last && !overlap(results[i].spans, results[last].spans) {

@@ -84,9 +84,7 @@ func TestFilesThatFitTheCacheAreFetchedOnce(t *testing.T) {
 			aggregated(t, s, selector, Aggregation{Needs: Sums})
 		}
 	}
-	var wrong error
 	if reads.Load() > 0 {
-		wrong = fmt.Errorf("the third round made %d requests", reads.Load())
+		t.Errorf("the third round made %d requests", reads.Load())
 	}
-	known.Bug(t, wrong, "the third round made")
 }

@@ -56,9 +56,11 @@ type Service struct {
 	catalog host.Catalog
 	objects model.Objects
 	cache   *reading.Cache
-	cores   model.Cores
-	memory  model.Memory
-	places  *places
+	// tidied is when the cache last looked for replaced files.
+	tidied atomic.Pointer[time.Time]
+	cores  model.Cores
+	memory model.Memory
+	places *places
 	// connections is of the requests that large queries have under way.
 	connections share
 	// reads is the part of the memory that all reads together may have. The rest is left for answers, which cannot wait for it.
@@ -77,13 +79,15 @@ type Service struct {
 // New returns a service with an empty cache.
 func New(c host.Catalog, objects model.Objects) *Service {
 	resources := c.Resources()
-	return &Service{
+	s := &Service{
 		catalog: c, objects: objects, cache: reading.NewCache(objects, resources),
 		cores: resources.Cores(model.QueryWork), memory: resources.Memory(model.QueryMemory),
 		places: newPlaces(maxQueries), connections: newShare(int64(keelson.UploadsAtOnce())), small: smallQueryBytes,
 		streams: newShare(mostStreams), streamMemory: newShare(resources.Memory(model.QueryMemory).Size() * 3 / 4),
 		reads: newShare(resources.Memory(model.QueryMemory).Size() / 2), PartPoints: int(resources.Memory(model.QueryMemory).Size() / memoryPerPartPoint),
 	}
+	s.tidied.Store(new(time.Now()))
+	return s
 }
 
 // question says which points a call is about.

@@ -76,12 +76,25 @@ func (s *Service) Snapshot(ctx context.Context, freshness model.Freshness) (*Sna
 	if err := s.places.take(ctx); err != nil {
 		return nil, err
 	}
+	s.tidyCache(taken)
 	scope, cache := model.ScopeOf(ctx), s.cache.Access()
 	cache.Confine(scope)
 	return &Snapshot{
 		service: s, state: literalState{stateWithin(scope, state)}, scope: scope, freshness: freshness, taken: taken,
 		cache: cache, turn: newShare(1), share: newShare(s.memory.Size() / 4), kept: answerSize{held: s.memory.Empty()},
 	}, nil
+}
+
+// tidyCache has the cache forget the files that were replaced, every few seconds for as long as queries come.
+func (s *Service) tidyCache(now time.Time) {
+	const every = 5 * time.Second
+	if last := s.tidied.Load(); now.Sub(*last).Abs() >= every && s.tidied.CompareAndSwap(last, &now) {
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), every)
+			defer cancel()
+			_ = s.cache.ForgetReplaced(ctx, s.catalog.State) // What stays is dropped as it ages.
+		}()
+	}
 }
 
 // Now returns the cluster's time in the node's newest state.

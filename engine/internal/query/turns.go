@@ -79,14 +79,14 @@ var errNoTurn = errors.New("the query must wait for its turn")
 
 // shared returns what is cached for a slice, or else reads that in the query's turn. Others wait for whoever has begun
 // a slice, and they may hold all the turns. So a query that must wait for its turn first lets go of the slice.
-func shared[T any](ctx context.Context, s *Snapshot, part slice, size func(T) int64, read func() (T, error)) (T, error) {
+func shared[T any](ctx context.Context, s *Snapshot, part slice, size func(T) int64, read func(context.Context) (T, error)) (T, error) {
 	const moment = 10 * time.Millisecond
 	l := listed{files: part.files}
-	value, err := reading.Result(ctx, s.cache, part.key, size, func() (none T, _ error) {
+	value, err := reading.Result(ctx, s.cache, part.key, size, func(ctx context.Context) (none T, _ error) {
 		if s.takeTurn(ctx, l.stored(), moment) != nil {
 			return none, errNoTurn
 		}
-		return read()
+		return read(ctx)
 	})
 	if !errors.Is(err, errNoTurn) {
 		return value, err

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/budget"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -90,7 +91,7 @@ func TestThoseWhoWaitForAResultShareItThoughItIsNotKeptAndItsFirstMakerFails(t *
 		var all sync.WaitGroup
 		for range 10 {
 			all.Go(func() {
-				value, _ := Result(t.Context(), cache.Access(), "key", func(int64) int64 { return 8 }, func() (int64, error) {
+				value, _ := Result(t.Context(), cache.Access(), "key", func(int64) int64 { return 8 }, func(context.Context) (int64, error) {
 					if time.Sleep(time.Second); attempts.Add(1) == 1 {
 						return 0, context.Canceled
 					}
@@ -115,5 +116,30 @@ func TestAFileThatCannotBeReadLeavesTheCache(t *testing.T) {
 	err := NewReader(resources, model.QueryWork, cache.Access(), 1<<20).Each(t.Context(), request, nil)
 	if err == nil || len(cache.byKey) > 0 {
 		t.Errorf("%d entries are left after %v", len(cache.byKey), err)
+	}
+}
+
+func TestAResultOutlivesItsFirstAskerOnlyWhileAnotherWaits(t *testing.T) {
+	const takes = 10 * time.Second
+	for patience, wantAnswer := range map[time.Duration]bool{takes + time.Second: true, takes / 2: false} {
+		synctest.Test(t, func(t *testing.T) {
+			cache, began := NewCache(nil, budget.New(budget.Config{})), time.Now()
+			ask := func(patience time.Duration) error {
+				ctx, cancel := context.WithTimeout(t.Context(), patience)
+				defer cancel()
+				_, err := Result(ctx, cache.Access(), "key", func(int) int64 { return 8 }, func(ctx context.Context) (int, error) {
+					machine.Sleep(ctx, takes)
+					return 1, ctx.Err()
+				})
+				return err
+			}
+			var first sync.WaitGroup
+			first.Go(func() { _ = ask(takes / 4) })
+			synctest.Wait()
+			err := ask(patience)
+			if first.Wait(); (err == nil) != wantAnswer || time.Since(began) != min(patience, takes) {
+				t.Errorf("with a patience of %v, the work ended after %v with %v", patience, time.Since(began), err)
+			}
+		})
 	}
 }

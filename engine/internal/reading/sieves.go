@@ -8,8 +8,8 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// sieves holds those of the raw files whose footers are in the cache. The last minute of a table has over a thousand flushes,
-// most of which lack any one series. Every alert asks about each, so they lie apart from the cache's lock and its order of use.
+// sieves holds those of the raw files that have been read. The last minute of a table has over a thousand flushes,
+// most of which lack any one series. Every alert asks about each, so they lie apart from the cache's lock and its orders of use.
 type sieves struct {
 	mu sync.RWMutex
 	// bySecond goes by the time in a file's id. A listing meets those of one second together, and then finds them in the
@@ -84,13 +84,14 @@ func (s *sieves) drop(file model.ID) {
 	}
 }
 
-// keepSieve counts it with the file's footer, with which it is dropped.
+// keepSieve keeps it apart from the footer. A flush that it always stops is never opened, so that footer is soon dropped.
 func (c *Cache) keepSieve(file *model.File, sieve parquetfile.Sieve) {
-	const overhead, slack = 96, 2
+	const slack = 2
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.sieves.has(file.ID) && c.growLocked(footerKey(file), slack*(sieve.Size()+overhead)) {
+	if !c.sieves.has(file.ID) {
 		c.sieves.add(file.ID, sieve)
+		c.add(&cached{entryKey: entryKey{file: file.ID, offset: sieveOffset}, bytes: slack * sieve.Size()}, &c.sieved)
 	}
 }
 
