@@ -48,13 +48,16 @@ type selection struct {
 func (s *session) selectRows(ctx context.Context, statement *influxql.SelectStatement) error {
 	sel := &selection{
 		session: s, ascending: statement.TimeAscending(),
-		meter:  meter{ctx: ctx, turn: cores.Turn{Cores: s.cores}, memory: s.snapshot},
+		meter:  meter{ctx: ctx, turn: cores.Turn{Cores: s.snapshot.Cores()}, memory: s.snapshot},
 		demand: demand{steps: map[*plan]steps{}},
 	}
 	defer sel.meter.rest()
 	release := s.snapshot.Mark()
 	defer release()
-	s.out.body.aside = sel.meter.aside
+	s.out.body.aside = func(wait func() error) error {
+		s.snapshot.AwaitClient()
+		return sel.meter.aside(wait)
+	}
 	defer func() { s.out.body.aside = nil }()
 	p, err := sel.prepare(ctx, statement)
 	if err != nil {

@@ -61,6 +61,10 @@ func newScheduler(cfg Config, brake *brake) *scheduler {
 		if work == standby || work == model.RewriteWork && cfg.Role != model.Compactor {
 			q.most = s.size / 2
 		}
+		// A reader's alerts cannot wait for its reports. On other nodes, queries as a whole have only a small share.
+		if cfg.Role == model.Reader && work != model.ScanWork {
+			q.weight *= 4
+		}
 		s.queues = append(s.queues, q)
 	}
 	return s

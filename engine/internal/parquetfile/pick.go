@@ -22,6 +22,23 @@ func (r *Reader) MayHold(group int, sought Sought) bool {
 	return d == nil || d.mayHave(sought)
 }
 
+// PickedRows returns how many rows a read of the sought series decodes, of all those for which that is known.
+func (r *Reader) PickedRows(tags map[string][]string, sought Sought) (picked, known int) {
+	for number, g := range r.groups {
+		switch d := g.keptDirectory(); {
+		case d != nil:
+			picked += d.countRows(d.runsOf(sought))
+		case !r.MayCarry(number, tags):
+		case g.directory == nil:
+			picked += g.rows
+		default:
+			continue
+		}
+		known += g.rows
+	}
+	return picked, known
+}
+
 // HasDirectory reports whether MayHold knows a group's series, and so tells more than its bounds do.
 func (r *Reader) HasDirectory(group int) bool { return r.groups[group].keptDirectory() != nil }
 

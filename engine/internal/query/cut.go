@@ -45,7 +45,7 @@ func (e *execution) cutAt(end int64, leg Leg, files []*model.File) (part slice, 
 		var rows, cutRows float64
 		for _, file := range part.files {
 			within := model.Span{Min: max(window.Min, file.Span.Min), Max: min(window.Max, file.Span.Max)}
-			share := float64(file.Rows) * float64(within.Max-within.Min+1) / (float64(uint64(file.Span.Max-file.Span.Min)) + 1)
+			share := rowsWithin(file, window)
 			if rows += share; !part.Span.Covers(within) {
 				cutRows += share
 			}
@@ -81,7 +81,7 @@ func (e *execution) resultOfCut(ctx context.Context, part slice) (*partial, erro
 	case !t.missing:
 		held := e.service.memory.Empty()
 		defer held.Release()
-		result, err := cores.Do(ctx, e.service.cores, func() (*partial, error) {
+		result, err := cores.Do(ctx, e.seat, func() (*partial, error) {
 			return t.replay(newAggregate(shape{Aggregation: e.Aggregation, span: part.Span, grain: 1}, held))
 		})
 		if !errors.Is(err, model.ErrTooLarge) {

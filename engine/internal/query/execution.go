@@ -57,7 +57,15 @@ func (e *execution) run(ctx context.Context, legs []Leg) error {
 	if e.onlyLast() {
 		slices.Reverse(all)
 	}
-	return e.each(ctx, all, e.include)
+	return e.add(ctx, all)
+}
+
+// add includes some slices in the total, once the node has room for what they cost.
+func (e *execution) add(ctx context.Context, parts []slice) error {
+	if err := e.seat.spend(ctx, e.costOf(parts)); err != nil {
+		return err
+	}
+	return e.each(ctx, parts, e.include)
 }
 
 // lastValues returns the most values that the answer can have, if it is only of last values and the query names all of its groups.
@@ -77,7 +85,7 @@ func (e *execution) runNewestFirst(ctx context.Context, legs []Leg, lines int) e
 		slices.Reverse(parts)
 		for ; err == nil && len(parts) > 0 && len(e.total.order) < lines; batch = min(2*batch, mostSlicesAtOnce) {
 			newer := min(batch, len(parts))
-			parts, err = parts[newer:], e.each(ctx, parts[:newer], e.include)
+			parts, err = parts[newer:], e.add(ctx, parts[:newer])
 		}
 		if err != nil || len(e.total.order) == lines {
 			return err
@@ -192,7 +200,7 @@ func (e *execution) include(ctx context.Context, result *partial) error {
 		e.lineSets[result.lineHash] = result.lasts.Min
 	}
 	if len(result.sums) > fewRows {
-		release, err := e.service.cores.Acquire(ctx)
+		release, err := e.seat.Acquire(ctx)
 		if err != nil {
 			return err
 		}
@@ -210,7 +218,7 @@ func (e *execution) resultOf(ctx context.Context, part slice) (*partial, error) 
 
 // scan reads a slice's files. The memory of what it gives to keep is counted only during that call.
 func (e *execution) scan(ctx context.Context, part slice, keep func(*aggregate)) error {
-	l := listed{files: part.files, selection: e.selection(part.Leg), memory: e.service.small, few: part.kind == wholeSlice}
+	l := listed{files: part.files, selection: e.selection(part.Leg), memory: e.service.small}
 	if part.Grain > 1 {
 		l.memory = min(l.memory, scanBytes)
 	} else if part.kind == timeSlice && e.Filter == nil && len(e.Tags) == 0 {

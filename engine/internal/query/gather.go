@@ -27,6 +27,7 @@ type wanting func(series points.Series, field string, at int64) bool
 // gatherer copies the visible cells of files into a list for each field of each series, and then settles which write of a point counts.
 type gatherer struct {
 	service *Service
+	cores   model.Cores
 	// divisible is set if it should give up once it has more than a part may hold.
 	divisible bool
 	wants     wanting
@@ -55,7 +56,7 @@ type versionFrom struct {
 
 func (s *Snapshot) newGatherer(divisible bool) *gatherer {
 	return &gatherer{
-		service: s.service, divisible: divisible,
+		service: s.service, cores: s.seat, divisible: divisible,
 		series: map[points.Series]map[string]*copies{}, memory: answerSize{held: s.service.memory.Empty()},
 	}
 }
@@ -90,7 +91,7 @@ func (g *gatherer) gather(ctx context.Context, l listed) ([]SeriesPoints, error)
 
 // settle returns what it has been given, in order of series.
 func (g *gatherer) settle(ctx context.Context) ([]SeriesPoints, error) {
-	return cores.Do(ctx, g.service.cores, func() ([]SeriesPoints, error) {
+	return cores.Do(ctx, g.cores, func() ([]SeriesPoints, error) {
 		found := make([]SeriesPoints, 0, len(g.series))
 		for _, series := range slices.Sorted(maps.Keys(g.series)) {
 			fields := make(points.Lists, len(g.series[series]))

@@ -17,7 +17,7 @@ func gatheringAll(t *testing.T, lines string) (*gatherer, listed) {
 	n.MustWrite(t, lines)
 	l := listed{files: []*model.File{&n.Files[0]}, reader: reading.NewReader(n.Budget, model.QueryWork, n, queryAheadBytes)}
 	l.selection.Span = model.AllTime()
-	g := (&Snapshot{service: n.Queries}).newGatherer(false)
+	g := (&Snapshot{service: n.Queries, seat: &seat{lanes: &n.Queries.lanes}}).newGatherer(false)
 	t.Cleanup(g.release)
 	return g, l
 }

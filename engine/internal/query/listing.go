@@ -30,7 +30,7 @@ func (s *Snapshot) list(ctx context.Context, table string, selection *reading.Se
 	waiting, cancel := cores.Patience(ctx, queryPatience)
 	defer cancel()
 	collect := func(ctx context.Context, memory int64) (readable, error) {
-		return cores.Do(ctx, s.service.cores, func() (readable, error) { return collectReadable(listing, selection, memory) })
+		return cores.Do(ctx, s.seat, func() (readable, error) { return collectReadable(listing, selection, memory) })
 	}
 	found, err := collect(waiting, s.service.shortListBytes())
 	if err != nil {

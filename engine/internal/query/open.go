@@ -104,7 +104,7 @@ func (e *execution) resultOfCutBatch(ctx context.Context, batch slice) (*partial
 
 // readOpen returns the results of the batches that share no point with another, and slices of time for the remaining files.
 func (e *execution) readOpen(ctx context.Context, open slice, held model.Reservation) (apart []*partial, rest []slice, _ error) {
-	batches := e.batchesOf(open)
+	batches := open.batches
 	var results []*partial
 	err := e.each(ctx, batches, func(_ context.Context, result *partial) error {
 		if results = append(results, result); !held.Grow(result.size()) {
@@ -143,7 +143,7 @@ func (e *execution) reachOf(ctx context.Context, batches []slice, results []*par
 	}
 	key := sha256.Sum256(keys)
 	return reading.Result(ctx, e.cache, string(key[:]), func(int) int64 { return 0 }, func(ctx context.Context) (int, error) {
-		return cores.Do(ctx, e.service.cores, func() (int, error) {
+		return cores.Do(ctx, e.seat, func() (int, error) {
 			i := first
 			for i < last && !overlap(results[i].spans, results[last].spans) {
 				i++

@@ -14,7 +14,6 @@ import (
 	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/internal/budget"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -45,11 +44,9 @@ func TestBroadQueriesLeaveRoomForNarrowOnes(t *testing.T) {
 				}
 			})
 		}
-		var wrong error
 		if all.Wait(); inTime.Load() < rules {
-			wrong = fmt.Errorf("%d of %d rules were answered in time", inTime.Load(), rules)
+			t.Errorf("%d of %d rules were answered in time", inTime.Load(), rules)
 		}
-		known.Bug(t, wrong, "rules were answered in time")
 	})
 }
 

@@ -87,7 +87,7 @@ func (s *Snapshot) eachSettled(ctx context.Context, l listed, wants wanting, vis
 		if err != nil {
 			return 0, err
 		}
-		return cores.Do(ctx, s.service.cores, func() (float64, error) {
+		return cores.Do(ctx, s.seat, func() (float64, error) {
 			for _, one := range found {
 				if err := visit(one); err != nil {
 					return 0, Final(err)

@@ -58,13 +58,13 @@ type Service struct {
 	cache   *reading.Cache
 	// tidied is when the cache last looked for replaced files.
 	tidied atomic.Pointer[time.Time]
-	cores  model.Cores
 	memory model.Memory
-	places *places
+	lanes
 	// connections is of the requests that large queries have under way.
 	connections share
 	// reads is the part of the memory that all reads together may have. The rest is left for answers, which cannot wait for it.
-	reads share
+	// Scans and large reads have only the part of it that is scanReads.
+	reads, scanReads share
 	// streams counts the answers of any length that run or wait, and streamMemory what those that run are expected to take.
 	streams, streamMemory share
 	// encoding is the memory that the streams hold.
@@ -81,11 +81,12 @@ func New(c host.Catalog, objects model.Objects) *Service {
 	resources := c.Resources()
 	s := &Service{
 		catalog: c, objects: objects, cache: reading.NewCache(objects, resources),
-		cores: resources.Cores(model.QueryWork), memory: resources.Memory(model.QueryMemory),
-		places: newPlaces(maxQueries), connections: newShare(int64(keelson.UploadsAtOnce())), small: smallQueryBytes,
+		lanes: newLanes(resources), memory: resources.Memory(model.QueryMemory),
+		connections: newShare(int64(keelson.UploadsAtOnce())), small: smallQueryBytes,
 		streams: newShare(mostStreams), streamMemory: newShare(resources.Memory(model.QueryMemory).Size() * 3 / 4),
 		reads: newShare(resources.Memory(model.QueryMemory).Size() / 2), PartPoints: int(resources.Memory(model.QueryMemory).Size() / memoryPerPartPoint),
 	}
+	s.scanReads = s.reads.part(s.reads.size * 3 / 4)
 	s.tidied.Store(new(time.Now()))
 	return s
 }
@@ -123,8 +124,6 @@ type listed struct {
 	reader    reading.Reader
 	memory    int64
 	large     bool
-	// few is set if it reads little of each file.
-	few bool
 	// held grows with the answer. It is nil for a query of roomyQueryBytes or more.
 	held model.Reservation
 }
@@ -178,6 +177,9 @@ func (s *Snapshot) readTable(ctx context.Context, table string, selection readin
 	}
 	defer release()
 	l := listed{files: files, selection: selection, memory: s.service.small}
+	if err := s.seat.spend(ctx, s.costOfAll(l)); err != nil {
+		return err
+	}
 	if err := s.takeTurn(ctx, l.stored(), queryPatience); err != nil {
 		return err
 	}
@@ -206,10 +208,8 @@ func (s *Service) reader(objects model.Objects) reading.Reader {
 }
 
 func (s *Snapshot) reserveAndAnswer(ctx context.Context, l listed, answer answerer) error {
-	// A scan takes a core once for each row group, and its viewers all wait for it. Among hundreds of short queries it would never end.
-	if l.reader = s.Reader(); !l.few {
-		l.reader.Cores = s.service.catalog.Resources().Cores(model.ScanWork)
-	}
+	l.reader = s.Reader()
+	l.reader.Cores = s.seat
 	mostAhead := l.reader.Ahead
 	if !l.large {
 		l.reader.Ahead = min(mostAhead, leastAheadBytes)
@@ -224,19 +224,25 @@ func (s *Snapshot) reserveAndAnswer(ctx context.Context, l listed, answer answer
 		return err
 	}
 	defer release()
-	waiting, cancel := cores.Patience(ctx, queryPatience)
+	reads, patience := s.service.reads, queryPatience
+	if l.large || s.seat.scans.Load() {
+		reads, patience = s.service.scanReads, scanPatience
+	}
+	inLine, cancel := cores.Patience(ctx, patience)
 	defer cancel()
-	leave, err := s.service.reads.take(waiting, memory)
+	leave, err := reads.take(inLine, memory)
 	if err != nil {
 		return err
 	}
 	defer leave()
+	waiting, cancel := cores.Patience(ctx, queryPatience)
+	defer cancel()
 	held, err := s.reserve(waiting, memory)
 	if err != nil {
 		return err
 	}
 	defer held.Release()
-	further := widening{reads: s.service.reads, held: s.service.memory.Empty(), most: mostAhead - l.reader.Ahead}
+	further := widening{reads: reads, held: s.service.memory.Empty(), most: mostAhead - l.reader.Ahead}
 	defer further.release()
 	l.reader.Widen = further.allow
 	if l.memory < roomyQueryBytes {

@@ -31,6 +31,8 @@ type slice struct {
 	window model.Span
 	// uncut is set for a cutSlice that is a batch, and has all of its files' points.
 	uncut *slice
+	// batches are those of an openSlice.
+	batches []slice
 }
 
 // sliceKind says how a slice is read.
@@ -62,7 +64,7 @@ func (e *execution) slicesOf(ctx context.Context, leg Leg) ([]slice, error) {
 	if len(files) == 0 {
 		return nil, nil
 	}
-	return cores.Do(ctx, e.service.cores, func() ([]slice, error) {
+	return cores.Do(ctx, e.seat, func() ([]slice, error) {
 		slices.SortStableFunc(files, func(a, b *model.File) int { return cmp.Compare(a.Span.Min, b.Span.Min) })
 		if whole {
 			return []slice{{Leg: leg, files: files, kind: wholeSlice}}, nil
@@ -94,7 +96,9 @@ func (s *Selector) cacheable() bool { return !s.rehearses && (s.Match == nil || 
 func (e *execution) divideRaw(leg Leg, files []*model.File) []slice {
 	var head, tail []slice
 	last, found := openEnd(leg, files)
-	if !found {
+	if found {
+		last.batches = e.batchesOf(last)
+	} else {
 		last, found = e.cutAt(leg.Span.Max, leg, files)
 	}
 	if found {

@@ -22,6 +22,7 @@ type Snapshot struct {
 	freshness model.Freshness
 	taken     time.Time
 	cache     *reading.Access
+	seat      *seat
 	// share bounds the memory of the reads that it has under way, so that they never wait in line behind each other.
 	share share
 
@@ -73,15 +74,17 @@ func (s *Service) Snapshot(ctx context.Context, freshness model.Freshness) (*Sna
 		return nil, err
 	}
 	taken := time.Now()
-	if err := s.places.take(ctx); err != nil {
+	seat, err := s.admit(ctx)
+	if err != nil {
 		return nil, err
 	}
 	s.tidyCache(taken)
 	scope, cache := model.ScopeOf(ctx), s.cache.Access()
 	cache.Confine(scope)
+	cache.Aside = seat.aside
 	return &Snapshot{
 		service: s, state: literalState{stateWithin(scope, state)}, scope: scope, freshness: freshness, taken: taken,
-		cache: cache, turn: newShare(1), share: newShare(s.memory.Size() / 4), kept: answerSize{held: s.memory.Empty()},
+		cache: cache, seat: seat, turn: newShare(1), share: newShare(s.memory.Size() / 4), kept: answerSize{held: s.memory.Empty()},
 	}, nil
 }
 
@@ -104,7 +107,18 @@ func (s *Service) Now() time.Time { return s.catalog.Now() }
 func (s *Snapshot) Close() {
 	s.EndTurn()
 	s.kept.held.Release()
-	s.service.places.leave()
+	s.seat.quit()
+}
+
+// Cores returns the request's share of the cores, which depends on what it has proved to cost.
+func (s *Snapshot) Cores() model.Cores { return s.seat }
+
+// AwaitClient is told before a wait that may last as long as the client likes. A scan then leaves its place to the next, since
+// there are only a few. Nothing else may use the snapshot meanwhile.
+func (s *Snapshot) AwaitClient() {
+	if s.seat.in != s.service.places {
+		s.seat.quit()
+	}
 }
 
 // EndTurn lets other large queries have the connections until it reads again. Nothing else may use the snapshot meanwhile.

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// mostStreams may run or wait at once, which leaves most places to other queries.
-	mostStreams = maxQueries / 4
+	// mostStreams may run or wait at once.
+	mostStreams = 64
 	// usualPartBytes is the memory of a part of a few series.
 	usualPartBytes = 32 << 20
 )
@@ -19,6 +19,7 @@ var errManyStreams = model.Refuse(model.Overloaded, "this node already has %d la
 // A stream that lacked those midway would lose all of its work. So it waits before it begins, for as long as its client does.
 func (s *Snapshot) BeginStream(ctx context.Context, bytes int64) (reserved int64, end func(), _ error) {
 	s.EndTurn()
+	s.seat.quit() // Streams have a line of their own.
 	streams, memory := s.service.streams.left, s.service.memory
 	if !streams.TryAcquire(1) {
 		return 0, nil, errManyStreams

@@ -20,16 +20,42 @@ const readsPerQuery = 256
 type share struct {
 	left *semaphore.Weighted
 	size int64
+	// whole is the share that it is a part of, if any.
+	whole *share
 }
 
-func newShare(size int64) share { return share{semaphore.NewWeighted(size), size} }
+func newShare(size int64) share { return share{left: semaphore.NewWeighted(size), size: size} }
+
+// part returns a share whose takers together hold, and wait for, no more than so much of this one.
+func (s share) part(size int64) share { return share{semaphore.NewWeighted(size), size, &s} }
 
 func (s share) take(ctx context.Context, amount int64) (release func(), err error) {
 	amount = min(amount, s.size)
 	if s.left.Acquire(ctx, amount) != nil {
 		return nil, context.Cause(ctx)
 	}
-	return func() { s.left.Release(amount) }, nil
+	if s.whole != nil && s.whole.left.Acquire(ctx, amount) != nil {
+		s.left.Release(amount)
+		return nil, context.Cause(ctx)
+	}
+	return func() { s.release(amount) }, nil
+}
+
+func (s share) tryTake(amount int64) bool {
+	if !s.left.TryAcquire(amount) {
+		return false
+	}
+	if s.whole != nil && !s.whole.tryTake(amount) {
+		s.left.Release(amount)
+		return false
+	}
+	return true
+}
+
+func (s share) release(amount int64) {
+	if s.left.Release(amount); s.whole != nil {
+		s.whole.release(amount)
+	}
 }
 
 // widening is the memory that a read has taken, without waiting, in order to fetch further ahead.
@@ -43,18 +69,18 @@ type widening struct {
 func (w *widening) allow(bytes int64) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.held.Bytes()+bytes > w.most || !w.reads.left.TryAcquire(bytes) {
+	if w.held.Bytes()+bytes > w.most || !w.reads.tryTake(bytes) {
 		return false
 	}
 	grown := w.held.Grow(bytes)
 	if !grown {
-		w.reads.left.Release(bytes)
+		w.reads.release(bytes)
 	}
 	return grown
 }
 
 func (w *widening) release() {
-	w.reads.left.Release(w.held.Bytes())
+	w.reads.release(w.held.Bytes())
 	w.held.Release()
 }
 

@@ -80,6 +80,7 @@ func (s *Service) follow(ctx context.Context, h hint, table string) error {
 		return err
 	}
 	defer snapshot.Close()
+	snapshot.seat.quit() // Only hintsAtOnce run, and none is to be refused.
 	tiers := []planner.Tier{snapshot.tier(table)}
 	span := h.spanAt(s.Now(), tiers[0].Grain)
 	if !h.Alone {
