@@ -2,6 +2,7 @@ package influx
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -28,40 +29,90 @@ const (
 	fewGroups, fewGroupsSteps = 8, 64
 )
 
-// locateExtremes finds when each minimum and maximum was first reached. A summary does not say, and the raw points of
-// a year are too many to read. So it cuts the time into steps, and searches on in the first step that has a group's extreme.
+func (in *input) showsTimeOfExtreme() bool {
+	return in.timed && (in.function == "min" || in.function == "max")
+}
+
+// locateExtremes finds when each minimum and maximum was first reached. A row tells that of raw points, but of a rollup only
+// the window, and the raw points of a year are too many to read. So it searches on in that window. If the groups have many
+// of those, it cuts the time into steps, and searches on in the first step that has a group's extreme.
 // Where the raw points have expired, the search ends at the narrowest window that is left.
 func (s *selection) locateExtremes(ctx context.Context, r *read, selector query.Selector, groupBy []string) error {
 	for _, in := range r.inputs {
-		if !in.timed || in.function != "min" && in.function != "max" {
+		if !in.showsTimeOfExtreme() {
 			continue
 		}
 		z := zoom{selection: s, read: r, extreme: extreme{in.function, in.field.Val}, selector: selector, groupBy: groupBy}
 		z.selector.Fields = []string{z.field}
-		all := lead{span: model.Span{Min: math.MaxInt64, Max: math.MinInt64}}
-		for tables := []string{r.table}; len(tables) > 0; tables = tables[1:] {
-			extent, err := s.extent(ctx, tables[0], selector.Span)
-			if err != nil {
-				return err
-			}
-			lineage := s.snapshot.State().Lineage(tables[0])
-			grain := max(lineage.Grain, 1)
-			if z.grains, tables = append(z.grains, grain), append(tables, lineage.Rollups...); extent.Min <= extent.Max {
-				all.span.Max = max(all.span.Max, min(points.WindowEnd(extent.Max, grain), selector.Span.Max))
-			}
-		}
-		slices.Sort(z.grains)
-		for _, m := range r.members {
-			if rows := m.rows.Of(z.field); len(rows) > 0 {
-				all.span.Min = min(all.span.Min, max(rows[0].Start, selector.Span.Min))
-				all.add(m, rows[0])
-			}
-		}
-		if err := z.search(ctx, all); err != nil {
+		if err := z.locate(ctx); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (z zoom) locate(ctx context.Context) error {
+	all, byWindow := lead{span: never}, map[model.Span]*lead{}
+	for _, m := range z.read.members {
+		rows := m.rows.Of(z.field)
+		if len(rows) == 0 || z.noteInstant(m, rows[0]) {
+			continue
+		}
+		all.span.Min = min(all.span.Min, max(rows[0].Start, z.selector.Span.Min))
+		all.add(m, rows[0].Count)
+		window := rows[0].Reached(z.function == "min")
+		if byWindow[window] == nil {
+			byWindow[window] = &lead{span: overlap(window, z.selector.Span)}
+		}
+		byWindow[window].add(m, rows[0].Count)
+	}
+	if len(all.members) == 0 {
+		return nil
+	}
+	var err error
+	if all.span.Max, z.grains, err = z.tiers(ctx); err != nil {
+		return err
+	}
+	if byWindow[model.AllTime()] != nil || len(byWindow) > fewGroupsSteps || len(byWindow) > 1 && all.width() == 1 {
+		return z.search(ctx, all)
+	}
+	for window, l := range byWindow {
+		for i, m := range l.members { // Its points are taken to be spread evenly.
+			l.points[i] = uint64(float64(l.points[i]) * min(l.length()/all.length(), 1))
+			m.noteExtreme(z.extreme, window.Min)
+		}
+		if err := z.search(ctx, *l); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// tiers returns the last instant for which the table or a rollup may have a point, and the widths of their windows in order.
+func (z zoom) tiers(ctx context.Context) (last int64, grains []time.Duration, _ error) {
+	last = math.MinInt64
+	for tables := []string{z.read.table}; len(tables) > 0; tables = tables[1:] {
+		extent, err := z.selection.extent(ctx, tables[0], z.selector.Span)
+		if err != nil {
+			return 0, nil, err
+		}
+		lineage := z.selection.snapshot.State().Lineage(tables[0])
+		grain := max(lineage.Grain, 1)
+		if grains, tables = append(grains, grain), append(tables, lineage.Rollups...); extent.Min <= extent.Max {
+			last = max(last, min(points.WindowEnd(extent.Max, grain), z.selector.Span.Max))
+		}
+	}
+	slices.Sort(grains)
+	return last, grains, nil
+}
+
+// noteInstant reports whether a row that has a member's extreme tells the very time of that.
+func (z zoom) noteInstant(m *member, row *query.Row) bool {
+	when := row.Reached(z.function == "min")
+	if when.Min == when.Max {
+		m.noteExtreme(z.extreme, when.Min)
+	}
+	return when.Min == when.Max
 }
 
 type zoom struct {
@@ -81,9 +132,11 @@ type lead struct {
 	points  []uint64
 }
 
-func (l *lead) add(m *member, row *query.Row) {
-	l.members, l.points = append(l.members, m), append(l.points, row.Count)
+func (l *lead) add(m *member, points uint64) {
+	l.members, l.points = append(l.members, m), append(l.points, points)
 }
+
+func (l *lead) length() float64 { return float64(uint64(l.span.Max - l.span.Min)) }
 
 // width returns how wide the lead's steps should be. Cutting it into n leaves each with an nth of the members for an
 // nth of the time, and costs n further searches, so n is no larger than brings their points down to a few.
@@ -99,7 +152,7 @@ func (l *lead) width() time.Duration {
 	if len(l.members) > fewGroups { // Rounding the width to a grain may double the steps.
 		steps = max(2, min(math.Sqrt(all/few), zoomRows/2/float64(len(l.members))))
 	}
-	return max(1, time.Duration(min(float64(uint64(l.span.Max-l.span.Min))/steps, float64(maxStep))))
+	return max(1, time.Duration(min(l.length()/steps, float64(maxStep))))
 }
 
 func (z zoom) search(ctx context.Context, l lead) error {
@@ -125,6 +178,9 @@ func (z zoom) narrow(ctx context.Context, l lead) (map[int64]*lead, error) {
 	fitting, _ := slices.BinarySearch(z.grains, width+1)
 	for _, grain := range z.grains[max(fitting-1, 0):] {
 		step := max(width.Truncate(grain), grain)
+		if grain == 1 { // Raw points tell their instants in a step of any width. It only has to be too narrow for a rollup.
+			step = max(step, time.Duration(min(l.length(), float64(z.narrowestRollup()))/2))
+		}
 		if l.span.Min >= l.span.Max || points.WindowEnd(l.span.Min, step) >= l.span.Max {
 			break
 		}
@@ -139,6 +195,13 @@ func (z zoom) narrow(ctx context.Context, l lead) (map[int64]*lead, error) {
 		return nil, err
 	}
 	return nil, z.selection.allowInexactTime("the time of a min or max is that of the window which holds it, since a rollup does not record the point's own")
+}
+
+func (z zoom) narrowestRollup() time.Duration {
+	if len(z.grains) == 1 {
+		return maxStep
+	}
+	return z.grains[1]
 }
 
 var errUnknownTime = model.Refuse(query.Expired, "the time of a min or max is not known, since its points have expired and a rollup keeps only its value: "+
@@ -172,16 +235,42 @@ func (z zoom) takeFirsts(ctx context.Context, l lead) (all bool, _ error) {
 	return found == len(l.members), err
 }
 
-// selectorOf returns that of a lead, and its members by their series.
+// selectorOf returns that of a lead, and its members by their series. It names the values of their tags if those are few,
+// so that the rows of other series are not even decoded.
 func (z zoom) selectorOf(l lead) (query.Selector, map[points.Series]*member) {
-	wanted, bySeries := map[string]eval.Tags{}, map[points.Series]*member{}
-	for _, m := range l.members {
-		tags := z.read.tagsOf(m.series)
-		wanted[tags.ID()], bySeries[m.series] = tags, m
-	}
-	selector := z.read.narrowed(z.selector, wanted)
+	const mostNamed = 256
+	selector, named := z.selector, len(l.members) <= mostNamed
 	selector.Span = l.span
+	if named {
+		selector.Tags = z.tagsOf(l.members)
+	}
+	if !named || len(z.groupBy) > 1 { // The values of several tags also make up groups that are no members.
+		wanted := map[string]eval.Tags{}
+		for _, m := range l.members {
+			tags := z.read.tagsOf(m.series)
+			wanted[tags.ID()] = tags
+		}
+		selector = z.read.narrowed(selector, wanted)
+	}
+	bySeries := make(map[points.Series]*member, len(l.members))
+	for _, m := range l.members {
+		bySeries[m.series] = m
+	}
 	return selector, bySeries
+}
+
+// tagsOf returns the Tags of the search, with each tag to group by confined to the values of some members.
+func (z zoom) tagsOf(members []*member) map[string][]string {
+	tags := map[string][]string{}
+	maps.Copy(tags, z.selector.Tags)
+	for _, name := range z.groupBy {
+		values := make([]string, len(members))
+		for i, m := range members {
+			values[i] = m.series.Tag(name)
+		}
+		tags[name] = union(values)
+	}
+	return tags
 }
 
 func (m *member) noteExtreme(e extreme, at int64) {
@@ -196,19 +285,19 @@ func (z zoom) cut(ctx context.Context, l lead, step time.Duration) (map[int64]*l
 	selector, bySeries := z.selectorOf(l)
 	release := z.selection.snapshot.Mark()
 	defer release()
-	groups, err := z.selection.snapshot.Aggregate(ctx, selector, query.Aggregation{GroupBy: z.groupBy, Step: query.Step{Every: step}, Needs: query.Sums})
+	groups, err := z.selection.snapshot.Aggregate(ctx, selector, query.Aggregation{GroupBy: z.groupBy, Step: query.Step{Every: step}, Needs: query.Sums, Optional: query.Instants})
 	leads := map[int64]*lead{}
 	for _, g := range groups {
 		m, rows := bySeries[g.Tags], g.Fields.Of(z.field)
 		i := slices.IndexFunc(rows, func(row *query.Row) bool { return m != nil && z.same(row, m.rows.Of(z.field)[0]) })
-		if i < 0 {
+		if i < 0 || z.noteInstant(m, rows[i]) {
 			continue
 		}
 		start := rows[i].Start
 		if leads[start] == nil {
 			leads[start] = &lead{span: model.Span{Min: max(l.span.Min, start), Max: min(l.span.Max, points.WindowEnd(start, step))}}
 		}
-		leads[start].add(m, rows[i])
+		leads[start].add(m, rows[i].Count)
 		m.noteExtreme(z.extreme, start)
 	}
 	return leads, err

@@ -8,34 +8,34 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 )
 
-func TestALoneMinimumOfWholeWindowsReadsNoRawPoint(t *testing.T) {
+// Each minute has a file of its own, and a rollup does not record when in its window the minimum was.
+func TestALoneMinimumReadsTheRawPointsOfOnlyItsOwnWindow(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
 	c := startCluster(t)
-	var lines []string
-	for second := range 600 {
-		lines = append(lines, fmt.Sprintf("pumps,pump=a bar=%d %d", (second+250)%600, second*1000))
+	for minute := range 10 {
+		var lines []string
+		for second := range 60 {
+			lines = append(lines, fmt.Sprintf("pumps,pump=a bar=%d %d", (60*minute+second+250)%600, 24*3_600_000*minute+second*1000))
+		}
+		c.write(lines...)
 	}
-	c.write(lines...)
 	c.rollUp("pumps", "pumps_1m", time.Minute)
-	c.awaitWhole("pumps_1m", time.Unix(600, 0))
+	c.awaitWhole("pumps_1m", time.Unix(10*86_400, 0))
 	var raw atomic.Int64
 	c.onGet.Store(new(func(r *http.Request) {
 		if strings.Contains(r.URL.Path, "/pumps/") {
 			raw.Add(1)
 		}
 	}))
-	const ofTenMinutes = " FROM pumps WHERE time >= 0 AND time < 10m GROUP BY pump"
-	c.ask("SELECT min(bar), count(bar)" + ofTenMinutes)
+	const ofTenDays = " FROM pumps WHERE time >= 0 AND time < 10d GROUP BY pump"
+	c.ask("SELECT min(bar), count(bar)" + ofTenDays)
 	beside := raw.Load()
-	c.ask("SELECT min(bar)" + ofTenMinutes)
-	var wrong error
-	if alone := raw.Load() - beside; alone > 0 {
-		wrong = fmt.Errorf("it made %d requests for raw points, and beside a count %d", alone, beside)
+	got := c.ask("SELECT min(bar)" + ofTenDays)
+	if alone := raw.Load() - beside; alone > 1 || fmt.Sprint(got.Series[0].Values) != "[[432050000 0]]" {
+		t.Errorf("it made %d requests for raw points, and has %s", alone, spell(got))
 	}
-	known.Bug(t, wrong, "requests for raw points")
 }

@@ -195,7 +195,9 @@ func (s *selection) aggregate(ctx context.Context, r *read, selector query.Selec
 	for _, in := range r.inputs {
 		aggregation.OptionalIn[in.field.Val] &^= needsOf[in.function]
 		aggregation.Needs |= needsOf[in.function]
-		aggregation.Optional |= tellingKinds(in)
+		if aggregation.Optional |= tellingKinds(in); in.showsTimeOfExtreme() && r.step.Every == 0 {
+			aggregation.Optional |= query.Instants
+		}
 	}
 	switch aggregation.Detail = r.inputs[0].detail; aggregation.Detail {
 	case points.Sketch:

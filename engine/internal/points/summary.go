@@ -1,6 +1,7 @@
 package points
 
 import (
+	"cmp"
 	"math"
 	"math/big"
 )
@@ -191,6 +192,24 @@ func (s *Summary) addMin(near float64, rest int16) {
 func (s *Summary) addMax(near float64, rest int16) {
 	if !s.hasMax || near > s.Max || near == s.Max && rest > s.maxRest {
 		s.Max, s.maxRest, s.hasMax = near, rest, true
+	}
+}
+
+// CompareBounds compares its minimum with another's, and then its maximum. A result is positive if its own is the further
+// out, and negative if it is less so or if it has none.
+func (s *Summary) CompareBounds(other *Summary) [2]int {
+	compare := func(has, otherHas bool, order int) int {
+		switch {
+		case !has:
+			return -1
+		case !otherHas:
+			return 1
+		}
+		return order
+	}
+	return [2]int{
+		compare(s.hasMin, other.hasMin, cmp.Or(cmp.Compare(other.Min, s.Min), cmp.Compare(other.minRest, s.minRest))),
+		compare(s.hasMax, other.hasMax, cmp.Or(cmp.Compare(s.Max, other.Max), cmp.Compare(s.maxRest, other.maxRest))),
 	}
 }
 

@@ -186,6 +186,9 @@ func (a *aggregate) addCells(l *line, kind points.Kind, times []int64, bits []ui
 			row.Last.KeepLast(Point{Time: times[to-1], Kind: kind, Bits: bits[to-1]})
 		}
 		row.Start = min(row.Start, at)
+		if a.Needs&Instants != 0 {
+			a.noteCells(row, kind, bits[from:to], func(cell int) int64 { return times[from+cell] })
+		}
 		if a.Needs&Sums != 0 {
 			row.AddAll(kind, bits[from:to])
 		}

@@ -29,6 +29,7 @@ const (
 	First
 	Last
 	scatter
+	Instants // When the bounds are first Reached. It goes with Sums, and is always Optional.
 
 	Sums      = Totals | bounds // The whole Summary.
 	Deviation = Totals | scatter
@@ -89,6 +90,7 @@ type Row struct {
 	points.Summary
 	Scatter     points.Scatter
 	First, Last Point
+	reached     *reached
 	// Detail is nil unless the aggregation asks for one. It may also be if the row has no point that its kind takes.
 	Detail *detail.Record
 	// old is set if it counts a window that may have rounded its integers, and counted strings as numbers.

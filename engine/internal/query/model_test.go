@@ -216,13 +216,17 @@ func (w *twin) check(t *rapid.T) {
 		w.Rules.StripeTag = "a" // A panel that names it then has no slices, and passes over the files that are known to lack its series.
 		w.checkPanel(t, p)
 		w.Rules.StripeTag = ""
-		w.checkPanel(t, p)
+		if w.checkPanel(t, p); p.Needs&bounds != 0 {
+			p.Optional, w.Rules.StripeTag = Instants, []string{"", "a"}[w.Index%2]
+			w.checkPanel(t, p)
+			w.Rules.StripeTag = ""
+		}
 	}
 }
 
 func (w *twin) checkPanel(t *rapid.T, p panel) {
-	got, err := ask(t, w.Queries, p)
-	uncached, _ := ask(t, New(w.fakeNode, w.fakeNode), p)
+	got, err := w.ask(t, w.Queries, p)
+	uncached, _ := w.ask(t, New(w.fakeNode, w.fakeNode), p)
 	cuts := func(edge int64) bool {
 		window := p
 		window.Span = points.Window(edge, 2*time.Second)
@@ -304,7 +308,7 @@ func (p panel) outcomeOf(row *Row) (o outcome) {
 	return o
 }
 
-func ask(t *rapid.T, service *Service, p panel) (map[pointKey]outcome, error) {
+func (w *twin) ask(t *rapid.T, service *Service, p panel) (map[pointKey]outcome, error) {
 	snapshot, err := service.Snapshot(t.Context(), model.Freshness{})
 	if err != nil {
 		t.Fatal(err)
@@ -315,11 +319,32 @@ func ask(t *rapid.T, service *Service, p panel) (map[pointKey]outcome, error) {
 	for _, group := range groups {
 		for _, field := range group.Fields {
 			for _, row := range field.Rows {
+				w.checkReached(t, p, group.Tags, field.Name, row)
 				outcomes[pointKey{group.Tags.Tag("a"), group.Tags.Tag("b"), field.Name, p.Step.Of(row.Start).Min}] = p.outcomeOf(row)
 			}
 		}
 	}
 	return outcomes, err
+}
+
+// checkReached demands the first instant of each bound, or a window that holds it. Only one that the range cuts may leave it untold.
+func (w *twin) checkReached(t *rapid.T, p panel, group points.Series, field string, row *Row) {
+	if p.Optional&Instants == 0 || row.Strings() == row.Count {
+		return
+	}
+	for minimum, bound := range map[bool]float64{true: row.Min, false: row.Max} {
+		first := int64(math.MaxInt64)
+		for key, point := range w.selected(p.Selector) {
+			inGroup := !slices.ContainsFunc(p.GroupBy, func(name string) bool { return group.Tag(name) != map[string]string{"a": key.a, "b": key.b}[name] })
+			if inGroup && key.field == field && p.Step.Of(row.Start).Holds(key.time) && point.Kind != points.Text && point.Number() == bound {
+				first = min(first, key.time)
+			}
+		}
+		got := row.Reached(minimum)
+		if !got.Holds(first) || got == model.AllTime() && p.Span.Min >= w.expired {
+			t.Fatalf("the answer differs: %+v has %v at %v, and first at %d", p, bound, got, first)
+		}
+	}
 }
 
 func (w *twin) expect(p panel) map[pointKey]outcome {

@@ -21,7 +21,8 @@ type partial struct {
 	// sums has the rows of one line after another. So have the first and the last of ends, if they are needed.
 	sums []rowSums
 	ends [2][]rowEnd
-	// scatters and details are like ends. The latter do have pointers, and have detailBytes.
+	// reached, scatters and details are like ends. The latter do have pointers, and have detailBytes.
+	reached     []reached
 	scatters    []points.Scatter
 	details     []*detail.Record
 	detailBytes int
@@ -64,6 +65,9 @@ func (a *aggregate) partial() *partial {
 		p.lineHash, text = chain(p.lineHash, l.lineKey), append(append(text, l.tags...), l.field...)
 		for _, row := range l.rows {
 			p.sums = append(p.sums, rowSums{row.Start, row.Summary, row.old, row.showsTexts})
+			if a.Needs&Instants != 0 {
+				p.reached = append(p.reached, row.whenReached())
+			}
 			if a.Needs&scatter != 0 {
 				p.scatters = append(p.scatters, row.Scatter)
 			}
@@ -106,6 +110,11 @@ func (a *aggregate) include(p *partial, charge func(bytes int64) error) error {
 			}
 			if err != nil {
 				return err
+			}
+			if p.reached != nil {
+				row.noteReached(&sums.Summary, p.reached[next])
+			} else if a.Needs&Instants != 0 {
+				row.noteReached(&sums.Summary, untold)
 			}
 			row.addSums(sums)
 			if p.scatters != nil {
@@ -159,6 +168,9 @@ func (a *aggregate) absorbRow(l *line, row *Row) error {
 	into, err := a.rowOf(l, row.Start)
 	if err != nil {
 		return err
+	}
+	if a.Needs&Instants != 0 {
+		into.noteReached(&row.Summary, row.whenReached())
 	}
 	into.addSums(&rowSums{row.Start, row.Summary, row.old, row.showsTexts})
 	into.Scatter.Merge(row.Scatter)
@@ -219,7 +231,7 @@ func (e *rowEnd) point(text string) Point {
 }
 
 func (p *partial) size() int64 {
-	return bytesOf(p.lines) + bytesOf(p.sums) + bytesOf(p.scatters) + bytesOf(p.spans) + bytesOf(p.ends[0]) + bytesOf(p.ends[1]) + int64(len(p.text)+p.detailBytes)
+	return bytesOf(p.lines) + bytesOf(p.sums) + bytesOf(p.reached) + bytesOf(p.scatters) + bytesOf(p.spans) + bytesOf(p.ends[0]) + bytesOf(p.ends[1]) + int64(len(p.text)+p.detailBytes)
 }
 
 func bytesOf[T any](values []T) int64 { return int64(cap(values)) * int64(unsafe.Sizeof(values[0])) }

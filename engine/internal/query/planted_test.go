@@ -46,6 +46,7 @@ func TestTheMapOfPointsCatchesPlantedBugs(t *testing.T) {
 		"a test before overwrites settle":    {"filtered.go", "again.Min <= again.Max", "again.Min < again.Max"},
 		"the older write of a point":         {"gather.go", "versionOf(order[same]) > ", "versionOf(order[same]) < "},
 		"a guess for an old window":          {"../tally/ends.go", " && at == w.first", ""},
+		"the later of two equal bounds":      {"reached.go", "when[bound].Min < ", "when[bound].Min > "},
 		"an end that nothing stored":         {"scan.go", "Point{Time: edge, Kind: points.Unrecorded}", "Point{}"},
 	} {
 		t.Run(name, func(t *testing.T) {

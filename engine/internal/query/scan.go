@@ -153,7 +153,11 @@ func (s *scanner) addField(field string) (err error) {
 		default:
 			numbers = append(numbers, c)
 			for _, seg := range s.segments {
-				cells := c.Bits[c.CellAt(seg.from):c.CellAt(seg.to)]
+				first := c.CellAt(seg.from)
+				cells := c.Bits[first:c.CellAt(seg.to)]
+				if s.Needs&Instants != 0 {
+					s.noteCells(seg.into, c.Kind, cells, func(cell int) int64 { return s.group.Times[c.Row(first+cell)] })
+				}
 				if seg.into.AddAll(c.Kind, cells); c.Kind == points.Sum && s.Needs&bounds == 0 && len(cells) > 0 {
 					seg.into.OmitBounds()
 				}

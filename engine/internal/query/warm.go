@@ -114,10 +114,10 @@ func (h *hint) spanAt(now time.Time, grain time.Duration) model.Span {
 }
 
 func (h *hint) aggregation(names map[digest]string) (how Aggregation, err error) {
-	const ends = First | Last
+	const optional = First | Last | Instants
 	how = Aggregation{
 		GroupBy: namesOf(h.GroupBy, names), Step: Step{Every: h.Every, Offset: h.Offset},
-		Needs: h.Needs &^ ends, Optional: h.Needs & ends, SkipsTexts: h.SkipsTexts,
+		Needs: h.Needs &^ optional, Optional: h.Needs & optional, SkipsTexts: h.SkipsTexts,
 	}
 	if h.Zone != "" {
 		how.Step.Location, err = time.LoadLocation(h.Zone)
