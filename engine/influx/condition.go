@@ -115,6 +115,19 @@ func (t seriesTags) tag(name string) string {
 	return t.series.Tag(name)
 }
 
+// pinsAll reports whether a condition on tags says no more than its pinnedTags: it only gives each of those one value.
+func pinsAll(expr influxql.Expr, pinned map[string][]string) bool {
+	switch e, ok := withoutParentheses(expr).(*influxql.BinaryExpr); {
+	case ok && e.Op == influxql.AND:
+		return pinsAll(e.LHS, pinned) && pinsAll(e.RHS, pinned)
+	case ok && e.Op == influxql.EQ:
+		for name, values := range pinnedTags(e) {
+			return slices.Equal(values, pinned[name])
+		}
+	}
+	return false
+}
+
 // pinnedTags returns the tags that a condition on tags confines to a set of values. With those the planner
 // skips stripes and row groups. The evaluator has already turned a pattern such as /^(a|b)$/ into equalities.
 func pinnedTags(expr influxql.Expr) map[string][]string {

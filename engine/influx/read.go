@@ -225,6 +225,9 @@ func (s *selection) selectorOf(ctx context.Context, r *read) (query.Selector, er
 	if c.onTags != nil {
 		selector.Tags, selector.Match, selector.MatchKey = pinnedTags(c.onTags), c.admits, c.onTags.String()
 		selector.TagTests = patternTests(c.onTags)
+		if pinsAll(c.onTags, selector.Tags) { // Tags are tested once for each value, and a Match for each run of rows.
+			selector.Match = nil
+		}
 		for name, values := range selector.Tags {
 			selector.Tags[name] = slices.Compact(slices.Sorted(slices.Values(values)))
 		}
@@ -242,7 +245,7 @@ func (s *selection) groupsOf(ctx context.Context, r *read, selector query.Select
 	if err != nil {
 		return nil, err
 	}
-	selects := func(series points.Series) bool { return selector.Match == nil || selector.Match(ctx, series) }
+	selects := func(series points.Series) bool { return selector.Selects(ctx, series) }
 	for _, doubt := range all.Doubts {
 		if slices.ContainsFunc(doubt.Series, selects) {
 			return nil, doubt.Refusal

@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -54,6 +55,16 @@ type Selector struct {
 	Filter *Filter
 	// rehearses and unveiled are as in a reading.Selection.
 	rehearses, unveiled bool
+}
+
+// Selects reports whether it takes the points of a series.
+func (s *Selector) Selects(ctx context.Context, series points.Series) bool {
+	for name, values := range s.Tags {
+		if !slices.Contains(values, series.Tag(name)) {
+			return false
+		}
+	}
+	return s.Match == nil || s.Match(ctx, series)
 }
 
 func (s *Selector) within(span model.Span) reading.Selection {
