@@ -76,9 +76,17 @@ func hintOf(selector Selector, how Aggregation) hint {
 }
 
 // shape is equal for the queries that need the same of a cache, as a panel's do while its range moves on.
+// Queries that pick series need only the files' bytes, so those of any fields are one shape, which fetches each file once.
 func (h *hint) shape() string {
+	if h.Picks {
+		return h.shapeOfAnyField()
+	}
+	return fmt.Sprint(h.Fields, h.shapeOfAnyField())
+}
+
+func (h *hint) shapeOfAnyField() string {
 	magnitude := bits.Len64(uint64(h.Span.Max - h.Span.Min))
-	return fmt.Sprint(h.Table, h.Fields, h.GroupBy, h.Picks, h.Alone, int64(h.Every), int64(h.Offset), h.Zone, h.Needs, h.SkipsTexts, magnitude)
+	return fmt.Sprint(h.Table, h.GroupBy, h.Picks, h.Alone, int64(h.Every), int64(h.Offset), h.Zone, h.Needs, h.SkipsTexts, magnitude)
 }
 
 // habits holds what a node is asked for. The zero value is empty.
@@ -94,6 +102,7 @@ func (s *habits) note(h hint) {
 	defer s.mu.Unlock()
 	if earlier := s.byShape[shape]; earlier != nil {
 		h.Spent, h.Count = h.Spent+earlier.Spent, h.Count+earlier.Count
+		h.Fields = joined(earlier.Fields, h.Fields)
 		*earlier = h
 		return
 	}
@@ -104,6 +113,16 @@ func (s *habits) note(h hint) {
 		s.dropOne(h.Asked)
 	}
 	s.byShape[shape] = &h
+}
+
+// joined returns the first mostHintedNames of two lists, with none twice. It changes neither.
+func joined(all, more []digest) []digest {
+	for _, d := range more {
+		if len(all) < mostHintedNames && !slices.Contains(all, d) {
+			all = append(slices.Clip(all), d)
+		}
+	}
+	return all
 }
 
 // dropOne drops a shape that is no longer asked for, or else the cheapest. It needs the lock.

@@ -33,17 +33,40 @@ func (s *Service) Warm(ctx context.Context, text []byte) {
 	if err != nil {
 		return
 	}
+	hints = slices.DeleteFunc(hints[:min(len(hints), mostHints)], func(h hint) bool { return tables[h.Table] == "" || !h.sound(s.Now()) })
+	for _, h := range hints {
+		s.habits.note(h)
+	}
+	s.followAll(ctx, fetchesOf(hints), tables, 1)
+	s.followAll(ctx, hints, tables, warmingRounds)
+}
+
+// fetchesOf returns a hint that fetches the files once for all fields, for each set of hints that differ only in those.
+func fetchesOf(hints []hint) (fetches []hint) {
+	byShape := map[string][]hint{}
+	for _, h := range hints {
+		byShape[h.shapeOfAnyField()] = append(byShape[h.shapeOfAnyField()], h)
+	}
+	for _, alike := range byShape {
+		all := alike[0]
+		all.Picks, all.GroupBy = true, nil
+		for _, h := range alike[1:] {
+			all.Fields = joined(all.Fields, h.Fields)
+		}
+		if len(alike) > 1 {
+			fetches = append(fetches, all)
+		}
+	}
+	return fetches
+}
+
+func (s *Service) followAll(ctx context.Context, hints []hint, tables map[digest]string, rounds int) {
 	var all tasks.Group
 	all.SetLimit(hintsAtOnce)
-	for _, h := range hints[:min(len(hints), mostHints)] {
-		table, found := tables[h.Table]
-		if !found || !h.sound(s.Now()) {
-			continue
-		}
-		s.habits.note(h)
+	for _, h := range hints {
 		all.Go(func() (err error) {
-			for round := 0; round < warmingRounds && err == nil; round++ {
-				err = s.follow(ctx, h, table)
+			for round := 0; round < rounds && err == nil; round++ {
+				err = s.follow(ctx, h, tables[h.Table])
 			}
 			return err
 		})
@@ -81,6 +104,7 @@ func (s *Service) follow(ctx context.Context, h hint, table string) error {
 	}
 	defer snapshot.Close()
 	snapshot.seat.quit() // Only hintsAtOnce run, and none is to be refused.
+	snapshot.cache.StandFor(len(h.Fields))
 	tiers := []planner.Tier{snapshot.tier(table)}
 	span := h.spanAt(s.Now(), tiers[0].Grain)
 	if !h.Alone {

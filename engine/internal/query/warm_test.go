@@ -2,6 +2,7 @@ package query
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -121,4 +122,41 @@ func TestOddHintsOnlyWasteWork(t *testing.T) {
 			t.Errorf("after %s the answer is %+v", odd, got)
 		}
 	}
+}
+
+func TestWarmingFetchesAFileOnceForAllOfItsFields(t *testing.T) {
+	const fields, rows = 40, 4000
+	n := newFakeNode()
+	n.MustLoad(t, noisyLines(fields, rows))
+	n.Files[0].ID = model.NewIDAt(time.Now().Add(-2 * time.Minute)) // A new file is fetched whole.
+	for picked, tags := range map[int]map[string][]string{fields: {"meter": {"1"}}, mostHints / 2: nil} {
+		var reads atomic.Int64
+		old, young := New(n, n), New(n, enginetest.Counting(n, &reads))
+		askAll := func(s *Service) {
+			for field := range picked {
+				aggregated(t, s, Selector{Table: "m", Span: model.AllTime(), Fields: []string{fmt.Sprint("f", field)}, Tags: tags}, Aggregation{Needs: Totals})
+			}
+		}
+		askAll(old)
+		askAll(old)
+		young.Warm(t.Context(), old.Hints())
+		warming := reads.Load()
+		if askAll(young); warming > 5 || reads.Load() != warming {
+			t.Errorf("with the tags %v, warming took %d requests, and the queries %d", tags, warming, reads.Load()-warming)
+		}
+	}
+}
+
+// noisyLines returns rows of four meters whose values do not compress.
+func noisyLines(fields, rows int) string {
+	var lines strings.Builder
+	random := rand.New(rand.NewPCG(1, 1))
+	for row := range rows {
+		values := make([]string, fields)
+		for field := range values {
+			values[field] = fmt.Sprintf("f%d=%v", field, random.Float64())
+		}
+		fmt.Fprintf(&lines, "m,meter=%d %s %d\n", row%4, strings.Join(values, ","), row)
+	}
+	return lines.String()
 }
