@@ -28,8 +28,8 @@ type body struct {
 	held model.Reservation
 	// copies is how often its bytes count against that.
 	copies, charged int
-	// credit is memory that has been reserved for it, and is not yet used.
-	credit int
+	// reserved is the memory with which a stream began, and credit the part of that which is not yet used.
+	reserved, credit int
 	// pieces are full, and have so many bytes. text is the one in hand.
 	pieces [][]byte
 	bytes  int

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -17,7 +16,6 @@ import (
 	"github.com/tidewell-grid/keelson"
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -231,7 +229,6 @@ func TestAnUndoBringsBackTheDetailsThatWereForgotten(t *testing.T) {
 	c.answers("SELECT integral(v) FROM m", "m [0 40]")
 }
 
-// An integral's steps depend on their neighbours, so it is divided only by series.
 // A node's budget follows the heap of the whole process, so this does not run in parallel.
 func TestASmallNodeExportsALongIntegralOfOneSeriesWhosePointsHaveExpired(t *testing.T) {
 	need.Long(t)
@@ -246,15 +243,13 @@ func TestASmallNodeExportsALongIntegralOfOneSeriesWhosePointsHaveExpired(t *test
 	check(t, c.setDetails("m", "m_1s", time.Second, &api.Details{Integral: []string{"kw"}}, nil))
 	c.awaitWhole("m_1s", end.Add(time.Second))
 	c.expire("m", end.Add(time.Hour), end)
-	r := c.askAs(api.Parquet, fmt.Sprintf("SELECT integral(kw) FROM m WHERE time >= %dms AND time < %dms GROUP BY time(1s)", detailedStart.UnixMilli(), end.UnixMilli()))
-	if r.status != http.StatusOK && r.status != http.StatusTooManyRequests {
-		t.Fatalf("it got %d %.200s", r.status, r.body)
+	for _, asked := range []int{10, steps} { // The line ends where the last step begins, so that has no row, in one piece as in parts.
+		until := detailedStart.Add(time.Duration(asked) * time.Second)
+		r := c.askAs(api.Parquet, fmt.Sprintf("SELECT integral(kw) FROM m WHERE time >= %dms AND time < %dms GROUP BY time(1s)", detailedStart.UnixMilli(), until.UnixMilli()))
+		if _, rows, err := readTable(api.Parquet, r.body); err != nil || len(rows) != asked-1 {
+			t.Errorf("for %d steps it got %d with %d rows: %.200q", asked, r.status, len(rows), r.body)
+		}
 	}
-	var wrong error
-	if _, rows, err := readTable(api.Parquet, r.body); err != nil || len(rows) != steps {
-		wrong = fmt.Errorf("it has %d rows: %.200s", len(rows), r.body)
-	}
-	known.Bug(t, wrong, "too little memory free")
 }
 
 func TestTheDurationOfOneCountsTrue(t *testing.T) {

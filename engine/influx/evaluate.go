@@ -53,11 +53,18 @@ func (s *selection) evaluate(p *plan, out sink) (model.Span, error) {
 	row := &rowValues{values: make([]any, len(p.calls)+len(p.refs)), digits: map[string]string{}}
 	e := evaluation{selection: s, plan: p, out: out, row: row, types: p.operandTypes(), copied: p.copiedRefs(), shown: make([]points.Point, len(p.computed))}
 	e.random = rand.New(rand.NewPCG(s.seed, uint64(p.own.span.Min)))
+	if !s.presence.collects() { // That pass must meet every value, and lacks the rows of silent series.
+		e.page = p.rows
+	}
 	for _, g := range groups {
 		e.group, e.passed, e.begun, e.sure = g, 0, false, steps
+		if e.carried = s.carry.of(g.members[0]); e.carried != nil {
+			e.passed = e.carried.passed
+		}
 		e.column = certainty{sure: steps}
 		clear(row.values)
 		switch {
+		case e.page.isFull(e.passed):
 		case e.copied != nil:
 			e.giveCopiedRows()
 		case len(p.calls) == 0:
@@ -67,7 +74,9 @@ func (s *selection) evaluate(p *plan, out sink) (model.Span, error) {
 		default:
 			e.giveJoinedRows()
 		}
-		sure = overlap(sure, e.sure)
+		if sure = overlap(sure, e.sure); e.carried != nil && !s.presence.collects() {
+			e.carried.passed = e.passed
+		}
 		e.free(e.scratch)
 		if p.depth > 0 {
 			s.meter.free(g.dropPoints())
@@ -139,8 +148,11 @@ type evaluation struct {
 	types  []operandType
 	copied []int
 	random *rand.Rand
+	page   page
 
 	group group
+	// carried is nil unless the group has rows that depend on other parts.
+	carried *carried
 	// passed counts the group's rows so far, and scratch the memory that is held only for it.
 	passed, scratch int
 	begun           bool
@@ -211,7 +223,7 @@ func (e *evaluation) giveJoinedRows() {
 	steps := e.sure
 	for i, c := range e.plan.calls {
 		e.column = certainty{sure: steps, hidden: e.plan.nested}
-		columns[i] = e.collect(e.apply(c.Call, e.plan.inputs[i], 0), e.plan.rows.end())
+		columns[i] = e.collect(e.apply(c.Call, e.plan.inputs[i], 0), e.page.end())
 		e.sure, types[i] = overlap(e.sure, e.column.sure), e.resultType(c.Call, e.plan.inputs[i])
 	}
 	for e.meter.err == nil {
@@ -287,15 +299,15 @@ func (e *evaluation) give(at int64) bool {
 
 func (e *evaluation) giveComputed(at int64, compute func()) bool {
 	e.passed++
-	if e.passed <= e.plan.rows.offset || !e.sure.Holds(at) {
-		return e.meter.work(len(e.row.values)) == nil && e.passed != e.plan.rows.end()
+	if e.passed <= e.page.offset || !e.sure.Holds(at) {
+		return e.meter.work(len(e.row.values)) == nil && e.passed != e.page.end()
 	}
 	if !e.begun {
 		e.begun = true
 		e.out.beginSeries(e.group.table, e.group.tags)
 	}
 	compute()
-	return e.meter.fail(e.out.addRow(at, e.shown)) == nil && e.meter.work(e.plan.terms) == nil && e.passed != e.plan.rows.end()
+	return e.meter.fail(e.out.addRow(at, e.shown)) == nil && e.meter.work(e.plan.terms) == nil && e.passed != e.page.end()
 }
 
 func (e *evaluation) computeColumns() {

@@ -17,6 +17,13 @@ func (e *evaluation) filled(from stream, c *influxql.Call, inputs []*input, span
 	return func(yield func(sample) bool) {
 		span, fillsAnyway := e.presence.filledPart(e.group.members[0], c, span)
 		f := filler{evaluation: e, span: span, result: e.resultType(c, inputs), constant: e.constantFill(c, inputs), yield: yield}
+		if e.carry.resumes() {
+			span = e.carry.whole.own.span
+			f.span, f.fillState = span, e.carried.fills[c]
+		} else if e.carried != nil {
+			f.before = e.carried.fills[c].last
+		}
+		defer f.carryOver(c)
 		hasStart := span.Min > math.MinInt64
 		cut, hasValue := e.column.sure != model.AllTime(), fillsAnyway
 		defer func() {
@@ -26,7 +33,7 @@ func (e *evaluation) filled(from stream, c *influxql.Call, inputs []*input, span
 		}()
 		for s := range from {
 			if !hasValue && e.column.sure.Holds(s.Time) {
-				hasValue = e.meter.fail(e.presence.note(e.plan, e.group.members[0], c, s.Time)) == nil
+				hasValue = e.meter.fail(e.presence.note(e.group.members[0], c, s.Time)) == nil
 			}
 			switch {
 			case f.last.Kind != 0:
@@ -44,14 +51,14 @@ func (e *evaluation) filled(from stream, c *influxql.Call, inputs []*input, span
 		}
 		switch {
 		case f.last.Kind != 0 && !e.ascending && e.column.sure.Holds(f.last.Time): // The earliest value has come last.
-			_ = e.meter.fail(e.presence.note(e.plan, e.group.members[0], c, f.last.Time)) // The meter keeps it.
+			_ = e.meter.fail(e.presence.note(e.group.members[0], c, f.last.Time)) // The meter keeps it.
 		case f.last.Kind != 0 || !fillsAnyway:
 		case e.ascending:
 			f.moveTo(span.Min)
 		default:
 			f.moveTo(span.Max)
 		}
-		if f.open && (e.ascending || hasStart) {
+		if f.open && (e.ascending || hasStart) && !e.carry.goesOn() {
 			f.fillUntil(sample{})
 		}
 	}
@@ -91,11 +98,23 @@ type filler struct {
 	result   influxql.DataType
 	constant points.Point
 	yield    func(sample) bool
+	fillState
+	// before is the last value of the earlier parts, for a filler that begins anew in each.
+	before sample
+}
 
+// fillState is how far a filler has come.
+type fillState struct {
 	// step is the next that needs a value, if open is set. last is the latest value that was not filled in.
 	step model.Span
 	open bool
 	last sample
+}
+
+func (f *filler) carryOver(c *influxql.Call) {
+	if f.carried != nil && f.last.Kind != 0 {
+		f.carried.fills[c] = f.fillState
+	}
 }
 
 func (f *filler) moveTo(at int64) { f.step, f.open = f.plan.step.Of(at), true }
@@ -117,6 +136,9 @@ func (f *filler) give(s sample) bool {
 func (f *filler) fillUntil(next sample) bool {
 	for f.open && (next.Kind == 0 || f.precedes(f.step.Min, next.Time)) {
 		earlier, later := f.last, next
+		if earlier.Kind == 0 {
+			earlier = f.before
+		}
 		if !f.ascending {
 			earlier, later = later, earlier
 		}

@@ -18,6 +18,10 @@ func (e *evaluation) integrate(c *influxql.Call, inputs []*input, span model.Spa
 		if e.plan.step.Every == 0 && e.onlyIntegratesFloats() {
 			a.span = model.AllTime()
 		}
+		if e.carry.resumes() {
+			a.span, a.areaState = e.carry.whole.own.span, e.carried.area
+			defer func() { e.carried.area = a.areaState }()
+		}
 		a.addAll(e.group.members, inputs)
 	}
 }
@@ -38,13 +42,17 @@ type area struct {
 	yield func(sample) bool
 	// states, if there are any, are the identities of the value whose duration is taken in place of the area.
 	states []points.Point
+	areaState
+}
 
+// areaState is how far an area has come.
+type areaState struct {
 	// last is the point that it has come to.
 	last points.Point
-	// If begun is set, the row of this time has the sum so far.
-	begun bool
-	row   int64
-	sum   float64
+	// If hasRow is set, the row of that start has the sum so far.
+	hasRow   bool
+	rowStart int64
+	sum      float64
 }
 
 // addAll gives the rows of one line through the points of some members.
@@ -64,11 +72,11 @@ func (a *area) addAll(members []*member, inputs []*input) {
 			}
 		}
 	}
-	if a.last.Kind == 0 {
+	if a.last.Kind == 0 || a.carry.goesOn() {
 		return
 	}
-	if !a.begun {
-		a.row = a.plan.rowTime(a.last.Time, a.span)
+	if !a.hasRow {
+		a.rowStart = a.plan.rowTime(a.last.Time, a.span)
 	}
 	a.giveRow()
 }
@@ -115,7 +123,7 @@ func (a *area) heights(from, to points.Point) (first, last float64) {
 	return 0, 0
 }
 
-func (a *area) giveRow() bool { return a.yield(sample{Point: floatAt(a.row, a.sum)}) }
+func (a *area) giveRow() bool { return a.yield(sample{Point: floatAt(a.rowStart, a.sum)}) }
 
 // addLine cuts the line between two points at the edges of the steps.
 func (a *area) addLine(from, to points.Point) bool {
@@ -153,12 +161,12 @@ func (a *area) countEmptySteps(from, to int64) bool {
 }
 
 func (a *area) add(row int64, part float64) bool {
-	if a.begun && row != a.row {
+	if a.hasRow && row != a.rowStart {
 		if a.meter.work(1) != nil || !a.giveRow() {
 			return false
 		}
 		a.sum = 0
 	}
-	a.begun, a.row, a.sum = true, row, a.sum+part
+	a.hasRow, a.rowStart, a.sum = true, row, a.sum+part
 	return true
 }

@@ -90,13 +90,46 @@ func TestManyStepsAreExportedInFallingOrder(t *testing.T) {
 	}
 }
 
-// Their rows depend on those of earlier parts.
+// Their rows depend on those of other parts.
 func TestManyStepsAreExportedWithALimitOrAFillFromNeighbours(t *testing.T) {
 	t.Parallel()
-	tables := exportManySteps(t, "LIMIT 10", "fill(previous)")
-	var wrong error
-	if len(tables[0]) != 10 || len(tables[1]) != manySteps-5 {
-		wrong = fmt.Errorf("they have %d and %d rows", len(tables[0]), len(tables[1]))
+	tables := exportManySteps(t, "", "LIMIT 10 OFFSET 205000", "fill(previous)", "fill(linear)")
+	if !slices.Equal(tables[1], tables[0][205_000:][:10]) {
+		t.Errorf("the page is %.3q", tables[1])
 	}
-	known.Bug(t, wrong, "they have 0 and 0 rows")
+	_, one, _ := strings.Cut(tables[0][0], ",")
+	for _, filled := range tables[2:] {
+		// The last step has no later neighbour.
+		if i := slices.IndexFunc(filled, func(row string) bool { return !strings.HasSuffix(row, one) }); len(filled) != manySteps-5 || i >= 0 && i < len(filled)-1 {
+			t.Errorf("it has %d rows, and row %d is not %q", len(filled), i, one)
+		}
+	}
+}
+
+// A row of one function can wait for the part with its next value, but the other columns of that row would have to be held.
+func TestManyStepsOfTwoFunctionsAreExportedWithALinearFill(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.writeMany(manySteps, func(i int) string { return fmt.Sprintf("m v=1 %d", i*1000) })
+	var wrong error
+	if r := c.askAs(api.CSV, fmt.Sprintf("SELECT min(v), max(v) FROM m WHERE time < %ds GROUP BY time(1s) fill(linear)", manySteps)); r.status != http.StatusOK {
+		wrong = fmt.Errorf("it got %d %.200s", r.status, r.body)
+	}
+	known.Bug(t, wrong, "over 200000 rows")
+}
+
+// A node's budget follows the heap of the whole process, so this does not run in parallel.
+func TestALargeLimitIsSentInParts(t *testing.T) {
+	need.Long(t)
+	const rows, fields, page = 200_000, 40, 10
+	c := startClusterWith(t, keelson.Config{Role: model.Reader, Memory: 256 << 20})
+	var others string
+	for field := range fields - 1 {
+		others += fmt.Sprintf(",f%d=1", field)
+	}
+	c.writeMany(rows, func(i int) string { return fmt.Sprintf("m v=%d%s %d", i, others, i) })
+	r := c.askAs(api.CSV, fmt.Sprintf("SELECT * FROM m LIMIT %d OFFSET %d", page, rows-2*page))
+	if lines := strings.Fields(strings.ReplaceAll(r.body, `"`, "")); r.status != http.StatusOK || len(lines) != 1+page || !strings.HasSuffix(lines[page], fmt.Sprint(",", rows-page-1, ".0")) {
+		t.Errorf("it got %d %.500s", r.status, r.body)
+	}
 }

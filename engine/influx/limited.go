@@ -29,12 +29,15 @@ func (s *selection) readLimited(ctx context.Context, r *read, selector query.Sel
 			return err
 		}
 	}
-	members, rows := map[points.Series]*member{}, map[string]int{}
+	members, rows, kept := map[points.Series]*member{}, map[string]int{}, 0.0
 	expired := s.snapshot.State().Coverage(r.table, selector.Span).Expired
 	for left := partedAfter(expired, widening(selector.Span, extent, in.ascending), in.ascending); len(left) > 0 && len(lacking) > 0; {
+		if kept > 1 && s.divisible && len(r.tags)+len(expired) == 0 { // Parts hold no rows, and end with the page too.
+			return query.ErrPartTooLarge
+		}
 		slice := r.narrowed(selector, maps.Clone(lacking))
 		slice.Span = left[0]
-		found, rest, err := s.readSlice(ctx, slice, in.ascending)
+		found, rest, err := s.readSlice(ctx, slice, in.ascending, &kept)
 		left = append(rest, left[1:]...)
 		if model.ReasonOf(err) == query.Expired { // The refusal of the whole range says where its points begin.
 			return cmp.Or(s.snapshot.CheckUnexpired(ctx, selector), err)
@@ -67,10 +70,11 @@ func (s *selection) readLimited(ctx context.Context, r *read, selector query.Sel
 }
 
 // readSlice returns the points of a slice, or narrower slices if it has too many. One stray point far from the others makes
-// the slices grow through the gap, so that the next may hold all of the table.
-func (s *selection) readSlice(ctx context.Context, slice query.Selector, ascending bool) (found []query.SeriesPoints, narrower []model.Span, _ error) {
-	found, _, err := s.snapshot.PointsOfPart(ctx, slice, true)
-	if !query.IsTooLarge(err) {
+// the slices grow through the gap, so that the next may hold all of the table. kept adds up the load of the slices.
+// If memory is short once that is more than a part's, those rows are in the way, and narrower slices would only take the last of it.
+func (s *selection) readSlice(ctx context.Context, slice query.Selector, ascending bool, kept *float64) (found []query.SeriesPoints, narrower []model.Span, _ error) {
+	found, load, err := s.snapshot.PointsOfPart(ctx, slice, true)
+	if *kept += load; !query.IsTooLarge(err) || model.ReasonOf(err) == model.Overloaded && *kept > 1 {
 		return found, nil, err
 	}
 	extent, err := s.extent(ctx, slice.Table, slice.Span)

@@ -106,7 +106,8 @@ func (e *parquetEncoder) endRows(times ...int64) error {
 			return err
 		}
 	}
-	if e.file.Bytes() < rowGroupBytes {
+	// A small node reserves less for a stream, and its parts may take all the rest.
+	if bytes := e.file.Bytes(); bytes < rowGroupBytes && (e.reserved == 0 || bytes < e.reserved/(2*rowGroupCopies)) {
 		return nil
 	}
 	return e.file.Flush(e.writeAll)

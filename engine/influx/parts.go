@@ -2,6 +2,7 @@ package influx
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/influxdata/influxql"
@@ -12,16 +13,18 @@ import (
 )
 
 // A statement with too many points or steps for the memory is answered in parts: one stretch of its time after another is planned,
-// read, computed and sent. That needs rows that do not depend on each other.
+// read, computed and sent. That needs rows that depend on little in other parts.
 
-// isDivisible reports whether a plan's rows are those of its parts.
-func (p *plan) isDivisible() bool {
+// isDivisible reports whether a plan's rows are those of its parts. What a cut window leaves in doubt is not carried from one to the next.
+func (s *selection) isDivisible(p *plan) bool {
 	testsRows := slices.ContainsFunc(p.sources, func(from *source) bool { return len(from.filter.fields) > 0 })
-	if p.nested || testsRows || p.rows != (page{}) || p.series != (page{}) {
+	if p.nested || testsRows || p.series != (page{}) {
 		return false
 	}
-	return p.hasRowsOfTheirOwnTime()
+	return !p.carriesOver() || s.cut == nil && p.canCarry(s.ascending)
 }
+
+var errPageIsFull = errors.New("the page has all of its rows")
 
 // needsRegrouping reports whether the parts of a plan would give its series in turns, though the answer cannot have them so.
 func (s *selection) needsRegrouping(p *plan) bool {
@@ -43,7 +46,7 @@ func (s *selection) answerInParts(ctx context.Context, whole *plan, l layout) er
 	if err := s.findCut(ctx, whole); err != nil {
 		return err
 	}
-	if !whole.isDivisible() {
+	if !s.isDivisible(whole) {
 		return s.giveUniformly(whole, l, whole.names, func(out rowSink) error {
 			_, err := s.eachShare(ctx, whole, part{span: model.AllTime()}, func(p *plan) error { return s.giveRows(p, out) })
 			return query.WithoutFinal(err)
@@ -54,21 +57,39 @@ func (s *selection) answerInParts(ctx context.Context, whole *plan, l layout) er
 	if len(whole.calls) > 0 {
 		parts.Step = whole.step
 	}
-	if len(whole.calls) > 0 && whole.fill != influxql.NoFill {
+	if len(whole.calls) > 0 && whole.fill != influxql.NoFill && !whole.awaitsLaterParts() {
 		s.presence = newPresence(whole, s.out.body.held)
 	}
-	pass := func(out rowSink) error {
-		return parts.Divide(func(span model.Span, divisible bool) (load float64, err error) {
-			return s.eachShare(ctx, whole, part{span: span, divisible: divisible}, func(p *plan) error {
-				s.presence.addSilent(p)
-				return s.giveRows(p, out)
-			})
-		})
-	}
+	pass := func(out rowSink) error { return s.giveParts(ctx, whole, parts, out) }
 	if s.needsRegrouping(whole) {
 		return s.giveUniformly(whole, l, whole.names, func(out rowSink) error { return s.regrouped(out, pass) })
 	}
 	return s.giveUniformly(whole, l, whole.names, pass)
+}
+
+// giveParts makes one pass over the parts of a plan.
+func (s *selection) giveParts(ctx context.Context, whole *plan, parts query.Parts, out rowSink) error {
+	held := s.memory.Empty()
+	defer held.Release()
+	s.carry = newCarry(whole, held)
+	defer func() { s.carry = nil }()
+	err := parts.Divide(func(span model.Span, divisible bool) (load float64, err error) {
+		if s.carry.isFull() {
+			return 0, errPageIsFull
+		}
+		if err := s.carry.settle(); err != nil {
+			return 0, err
+		}
+		return s.eachShare(ctx, whole, part{span: span, divisible: divisible}, func(p *plan) error {
+			s.presence.addSilent(p)
+			s.carry.begin(p, s.ascending)
+			return s.giveRows(p, out)
+		})
+	})
+	if errors.Is(err, errPageIsFull) {
+		return nil
+	}
+	return err
 }
 
 // beginStream has a table wait for its turn among the node's exports, and for the memory of its encoding. JSON is a panel's, which cannot wait.
@@ -85,7 +106,7 @@ func (s *selection) beginStream(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.out.body.credit, s.out.endStream = int(reserved), end
+	s.out.body.reserved, s.out.body.credit, s.out.endStream = int(reserved), int(reserved), end
 	return s.meter.resume()
 }
 
@@ -111,7 +132,7 @@ func (s *selection) findCut(ctx context.Context, whole *plan) error {
 	if s.cut != nil || !slices.ContainsFunc(whole.reads, func(r *read) bool { return r.inputs[0].aggregated }) {
 		return nil
 	}
-	for _, span := range whole.cutSpans() {
+	for _, span := range s.cutSpans(whole) {
 		if _, err := s.eachShare(ctx, whole, part{span: span}, func(*plan) error { return nil }); err != nil {
 			return query.WithoutFinal(err)
 		}
@@ -120,8 +141,8 @@ func (s *selection) findCut(ctx context.Context, whole *plan) error {
 }
 
 // cutSpans returns what must be read of a plan to meet the windows that its range cuts.
-func (p *plan) cutSpans() (spans []model.Span) {
-	if !p.isDivisible() {
+func (s *selection) cutSpans(p *plan) (spans []model.Span) {
+	if !s.isDivisible(p) {
 		return []model.Span{model.AllTime()}
 	}
 	for _, end := range []int64{p.own.span.Min, p.own.span.Max} {

@@ -82,7 +82,7 @@ func (w *plainWriter) writeSeries(m *member) error {
 		hasValues := c.at != noRow
 		if !hasValues {
 			_, hasValues = w.presence.filledPart(m, c.call, w.plan.own.span)
-		} else if err := w.presence.note(w.plan, m, c.call, c.at); err != nil {
+		} else if err := w.presence.note(m, c.call, c.at); err != nil {
 			return err
 		}
 		if hasValues && c.function == "count" && w.plan.fill == influxql.NullFill {

@@ -153,6 +153,8 @@ func (p *plan) wanted(ascending bool) (inputs []input) {
 	return inputs
 }
 
+func (p page) isFull(items int) bool { return p.end() > 0 && items >= p.end() }
+
 // end returns how many items a page needs, or zero for all.
 func (p page) end() int {
 	if p.limit == 0 {
@@ -270,7 +272,7 @@ func (s *selection) assignRead(p *plan, in *input, position int, shared map[read
 		key.rankedBy = fmt.Sprintf("%q", in.tags)
 	}
 	if shared[key] == nil {
-		r := &read{scope: in.scope, source: in.source, position: position, step: p.step, sure: model.AllTime()}
+		r := &read{scope: in.scope, source: in.source, position: position, place: len(p.reads), step: p.step, sure: model.AllTime()}
 		shared[key], p.reads = r, append(p.reads, r)
 		if in.inner != nil {
 			r.subquery, err = s.planOf(in.inner, in.scope)

@@ -2,7 +2,6 @@ package influx
 
 import (
 	"math"
-	"slices"
 
 	"github.com/influxdata/influxql"
 
@@ -41,9 +40,12 @@ func newPresence(whole *plan, held model.Reservation) *presence {
 	}
 }
 
-func (p *presence) keyOf(m *member) seriesKey {
-	return seriesKey{m.table, p.grouping.GroupOf(m.series)}
+func keyOfSeries(grouping *query.Aggregation, m *member) seriesKey {
+	return seriesKey{m.table, grouping.GroupOf(m.series)}
 }
+
+// collects reports whether this is the pass that finds them.
+func (p *presence) collects() bool { return p != nil && !p.ended }
 
 func (p *presence) end() {
 	if p != nil {
@@ -52,14 +54,14 @@ func (p *presence) end() {
 }
 
 // note is told that a call has a value for the series to which a member of a part belongs.
-func (p *presence) note(part *plan, m *member, c *influxql.Call, at int64) error {
-	if p == nil || p.ended {
+func (p *presence) note(m *member, c *influxql.Call, at int64) error {
+	if !p.collects() {
 		return nil
 	}
-	key, bytes := p.keyOf(m), 0
+	key, bytes := keyOfSeries(p.grouping, m), 0
 	series := p.series[key]
 	if series == nil {
-		series = &presentSeries{read: slices.Index(part.reads, m.read), firsts: map[*influxql.Call]int64{}}
+		series = &presentSeries{read: m.read.place, firsts: map[*influxql.Call]int64{}}
 		p.series[key], bytes = series, seriesBytes+len(key.tags)
 	}
 	first, known := series.firsts[c]
@@ -78,7 +80,7 @@ func (p *presence) filledPart(m *member, c *influxql.Call, span model.Span) (_ m
 	if p == nil || !p.ended {
 		return span, false
 	}
-	series := p.series[p.keyOf(m)]
+	series := p.series[keyOfSeries(p.grouping, m)]
 	if series == nil {
 		return span, false
 	}
@@ -89,20 +91,23 @@ func (p *presence) filledPart(m *member, c *influxql.Call, span model.Span) (_ m
 	return span, found && span.Min <= span.Max
 }
 
-// addSilent gives a member with no point to each series that a part has not found.
 func (p *presence) addSilent(part *plan) {
-	if p == nil || !p.ended {
-		return
+	if p != nil && p.ended {
+		addSilent(part, p.grouping, p.series, func(series *presentSeries) int { return series.read })
 	}
-	found := make(map[*presentSeries]bool, len(p.series))
+}
+
+// addSilent gives a member with no point to each of some series that a part has not found.
+func addSilent[T any](part *plan, grouping *query.Aggregation, all map[seriesKey]T, readOf func(T) int) {
+	found := make(map[seriesKey]bool, len(all))
 	for _, r := range part.reads {
 		for _, m := range r.members {
-			found[p.series[p.keyOf(m)]] = true
+			found[keyOfSeries(grouping, m)] = true
 		}
 	}
-	for key, series := range p.series {
-		if !found[series] && part.own.share.holds(key.tags) {
-			part.reads[series.read].addMember(key.tags)
+	for key, series := range all {
+		if !found[key] && part.own.share.holds(key.tags) {
+			part.reads[readOf(series)].addMember(key.tags)
 		}
 	}
 }

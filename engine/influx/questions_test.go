@@ -196,6 +196,8 @@ func TestTheModelOfTheManualCatchesPlantedBugs(t *testing.T) {
 		"a subquery reads outside of the range": {"plan.go", "overlap(p.bounds, ", "overlap(model.AllTime(), "},
 		"a gap's area goes to one step":         {"integral.go", "a.nextEdge(at, to.Time), last", "to.Time, last"},
 		"a part does not fill a silent series":  {"parts.go", "s.presence.addSilent(p)", ""},
+		"a part forgets the line so far":        {"integral.go", "e.carried.area = a.areaState", "e.carried.area.last = a.last"},
+		"a part forgets the rows so far":        {"evaluate.go", "e.passed = e.carried.passed", "e.passed = 0"},
 		"the previous step is the later one":    {"fill.go", "earlier, later = later, earlier", ""},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -20,12 +20,12 @@ import (
 type read struct {
 	scope
 	*source
-	// position is that of the source in its level.
-	position int
-	step     query.Step
-	inputs   []*input
-	subquery *plan
-	use      use
+	// position is that of the source in its level, and place its own among the plan's reads.
+	position, place int
+	step            query.Step
+	inputs          []*input
+	subquery        *plan
+	use             use
 	// lacksPoints is set if its inputs need a detail, and nothing else is left of some points.
 	lacksPoints bool
 
@@ -147,7 +147,7 @@ func (s *selection) run(ctx context.Context, r *read) error {
 		return s.aggregateDetails(ctx, r, selector)
 	case in.aggregated:
 		return s.aggregate(ctx, r, selector)
-	case in.rowsWanted > 0:
+	case in.rowsWanted > 0 && s.carry == nil:
 		return s.readLimited(ctx, r, selector)
 	}
 	return s.readPoints(ctx, r, selector)

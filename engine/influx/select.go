@@ -28,6 +28,7 @@ type selection struct {
 	divisible bool
 	load      float64
 	presence  *presence
+	carry     *carry
 	// moved is the refusal of the range and the step that were asked for, if others are answered.
 	moved error
 	// described is set once the answer has begun.
@@ -77,7 +78,7 @@ func mayNameSeveral(sources influxql.Sources) bool {
 
 // answer reads a plan at once if it can, and otherwise in parts.
 func (s *selection) answer(ctx context.Context, p *plan, l layout) error {
-	divisible := p.isDivisible()
+	divisible := s.isDivisible(p)
 	s.divisible = divisible && !s.needsRegrouping(p)
 	release := sync.OnceFunc(s.scratch())
 	defer release()

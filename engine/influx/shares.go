@@ -62,7 +62,7 @@ func (s *selection) divide(whole *plan, of part) (smaller []part) {
 	switch {
 	case of.divisible || of.share.count == mostShares:
 		return nil
-	case s.out.takesTurns() && len(whole.calls) == 0 && whole.isDivisible(): // The part's rows are of one instant.
+	case s.out.takesTurns() && len(whole.calls) == 0 && whole.rows == (page{}) && s.isDivisible(whole): // The part's rows are of one instant.
 	case s.hasShares(whole):
 		grouping = groupingOf(whole)
 	default:

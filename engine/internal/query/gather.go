@@ -174,7 +174,7 @@ func (g *gatherer) addSettled(one SeriesPoints) error {
 func (g *gatherer) addList(field string, cells *points.List, noteVersions func(c *copies, position int)) error {
 	g.weight += weightOf(cells)
 	if g.divisible && g.load() > 1 {
-		return errPartTooLarge
+		return ErrPartTooLarge
 	}
 	if err := g.charge(cells.TextBytes()); err != nil { // The texts of a dictionary may come to a thousand times their row group.
 		return err

@@ -7,12 +7,12 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// errPartTooLarge never leaves Parts.
-var errPartTooLarge = model.Refuse(model.Invalid, "a part of the query has too many points")
+// ErrPartTooLarge asks for a read in Parts, and never leaves those.
+var ErrPartTooLarge = model.Refuse(model.Invalid, "a part of the query has too many points")
 
 // IsTooLarge reports whether a read failed for its size, so that a shorter range might do.
 func IsTooLarge(err error) bool {
-	return errors.Is(err, errPartTooLarge) || errors.Is(err, errTooManyRows) || errors.Is(err, errTooManyFiles) || errors.Is(err, errNoRoom)
+	return errors.Is(err, ErrPartTooLarge) || errors.Is(err, errTooManyRows) || errors.Is(err, errTooManyFiles) || errors.Is(err, errNoRoom)
 }
 
 // Parts divides a range into parts that each fit in memory. No footer tells how many points a selection has, so it goes by what
