@@ -124,6 +124,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [A day of dashboards](dashboard-speed.md): What bounds a real dashboard's panels?
 - [Warming a new reader](warm-readers.md): What is it told, and by whom?
 - [A few series, and one field of all](few-series.md): What do panels and alerts decode, and how does a rollup's file lie?
+- [Lanes for queries](query-lanes.md): Which queries does an overloaded reader refuse, and how does it tell?
 - [A reader past its capacity](busy-readers.md): Why did more queries mean fewer answers, and what bounds them now?
 - [Dense files](dense-files.md): How are floats stored in few bytes and returned exactly?
 - [A cheap check of merges](merge-check.md): How does a writer check a compactor without sorting?

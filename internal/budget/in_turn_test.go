@@ -10,18 +10,25 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// A query takes a core for a millisecond at a time, and each of its turns waits behind the whole backlog.
-func TestOnABusyNodeALargeQueryHoldsUpNoSmallOne(t *testing.T) {
+// A query takes a core for a millisecond at a time, and each of a small one's turns waits behind the whole backlog. A large one is a scan.
+func TestOnABusyNodeALargeQueryEndsAndHoldsUpNoSmallOne(t *testing.T) {
+	for _, role := range []model.Role{model.Writer, model.Reader} {
+		testALargeQueryAmongSmallOnes(t, role)
+	}
+}
+
+func testALargeQueryAmongSmallOnes(t *testing.T, role model.Role) {
 	synctest.Test(t, func(t *testing.T) {
 		const small, large = 2, 200
-		cores, took := New(Config{}).Cores(model.QueryWork), map[int][]time.Duration{}
+		b, took := New(Config{Role: role}), map[int][]time.Duration{}
+		cores := map[int]model.Cores{small: b.Cores(model.QueryWork), large: b.Cores(model.ScanWork)}
 		var all sync.WaitGroup
 		var mu sync.Mutex
 		ask := func(turns int) {
 			began := time.Now()
 			all.Go(func() {
 				for range turns {
-					release, _ := cores.Acquire(t.Context())
+					release, _ := cores[turns].Acquire(t.Context())
 					time.Sleep(time.Millisecond)
 					release()
 				}
@@ -39,8 +46,8 @@ func TestOnABusyNodeALargeQueryHoldsUpNoSmallOne(t *testing.T) {
 			ask(small)
 		}
 		all.Wait()
-		if slowest := slices.Max(took[small]); slowest > 300*time.Millisecond {
-			t.Errorf("the slowest small one took %v", slowest)
+		if slowest := slices.Max(took[small]); slowest > 300*time.Millisecond || took[large][0] > time.Second {
+			t.Errorf("on a %v the large one took %v, and the slowest small one %v", role, took[large][0], slowest)
 		}
 	})
 }

@@ -11,9 +11,13 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/engine/internal/cores"
 	"github.com/tidewell-grid/keelson/engine/internal/enginetest"
+	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/internal/budget"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -48,6 +52,92 @@ func TestBroadQueriesLeaveRoomForNarrowOnes(t *testing.T) {
 			t.Errorf("%d of %d rules were answered in time", inTime.Load(), rules)
 		}
 	})
+}
+
+// No two reports share a result, and each takes a core for as long as its file's rows suggest.
+func TestReportsThatAreLetInEndAndHoldUpNoRule(t *testing.T) {
+	need.Long(t)
+	const seconds, rulesPerSecond, patience = 40, 20, 5 * time.Second
+	for _, each := range []time.Duration{5 * time.Millisecond, 50 * time.Millisecond, 500 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newFakeNode()
+			n.Budget = budget.New(budget.Config{Role: model.Reader, Cores: 2})
+			n.MustLoad(t, "report f=1 1", "rule f=1 1")
+			for i := range n.Files {
+				if n.Files[i].Table == "report" {
+					n.Files[i].Rows = uint64(each / pointCost)
+				}
+			}
+			n.Queries = New(n, n)
+			var all sync.WaitGroup
+			var reports, lateRules atomic.Int64
+			offer := func(table string, gap, work time.Duration, note func(took time.Duration, err error)) {
+				for range seconds * time.Second / gap {
+					time.Sleep(gap)
+					all.Go(func() { note(askSlowly(n.Queries, table, work, patience)) })
+				}
+			}
+			all.Go(func() { // That is four times what two cores can do.
+				offer("report", each/8, each, func(_ time.Duration, err error) { reports.Add(count(err == nil)) })
+			})
+			offer("rule", time.Second/rulesPerSecond, time.Millisecond, func(took time.Duration, err error) { lateRules.Add(count(err != nil || took > time.Second)) })
+			if all.Wait(); lateRules.Load() > 0 || time.Duration(reports.Load())*each < 2*seconds*time.Second*8/10 {
+				t.Errorf("beside %d answers of %v each, %d rules were late or refused", reports.Load(), each, lateRules.Load())
+			}
+		})
+	}
+}
+
+func count(holds bool) int64 { return map[bool]int64{true: 1}[holds] }
+
+// askSlowly works on a table's one series for some time, in turns of a millisecond.
+func askSlowly(s *Service, table string, work, patience time.Duration) (took time.Duration, _ error) {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	began := time.Now()
+	snapshot, err := s.Snapshot(ctx, model.Freshness{})
+	if err != nil {
+		return 0, err
+	}
+	defer snapshot.Close()
+	selector := Selector{Table: table, Span: model.AllTime(), Fields: []string{"f"}, Match: func(context.Context, points.Series) bool { return true }}
+	_, err = snapshot.Aggregate(ctx, selector, Aggregation{Needs: Totals})
+	for ; work > 0 && err == nil; work -= time.Millisecond {
+		_, err = cores.Do(ctx, snapshot.Cores(), func() (bool, error) { return machine.Sleep(ctx, time.Millisecond), ctx.Err() })
+	}
+	return time.Since(began), err
+}
+
+func TestAFlushIsHeldOnceAndOnlyWhileItIsListed(t *testing.T) {
+	const fields = 10
+	n := newFakeNode()
+	n.MustLoad(t, noisyLines(fields, 2000))
+	s, held := New(n, n), n.Budget.Part(model.CacheMemory).Held
+	for field := range fields {
+		snapshot, err := s.Snapshot(t.Context(), model.Freshness{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		snapshot.cache.KeepNoPages()
+		selector := Selector{Table: "m", Span: model.AllTime(), Fields: []string{fmt.Sprint("f", field)}, Tags: map[string][]string{"meter": {"1"}}}
+		if _, err := snapshot.Points(t.Context(), selector); err != nil {
+			t.Fatal(err)
+		}
+		snapshot.Close()
+	}
+	tidied := func() int64 {
+		state, _ := n.State(t.Context(), model.Freshness{}) // It cannot fail.
+		if err := s.cache.ForgetReplaced(t.Context(), state, time.Now().Add(time.Second)); err != nil {
+			t.Fatal(err)
+		}
+		return held()
+	}
+	if size, kept := int64(n.Files[0].Bytes), tidied(); kept < size || kept > size*3/2 {
+		t.Errorf("a flush of %d bytes takes %d", size, kept)
+	}
+	if n.Files = nil; tidied() > 0 {
+		t.Errorf("it takes %d bytes once it is replaced", held())
+	}
 }
 
 // The cache has room for the table's files three times over. Each question is about one of them.

@@ -80,6 +80,7 @@ func (s *Selector) within(span model.Span) reading.Selection {
 // The state is that of the request's arrival. Most ranges end about then, and would cut the files of a later one, whose results
 // no other query could use. A query that had waited would then cost more, and make the next wait longer.
 func (s *Service) Snapshot(ctx context.Context, freshness model.Freshness) (*Snapshot, error) {
+	asked := time.Now()
 	state, err := s.catalog.State(ctx, freshness)
 	if err != nil {
 		return nil, err
@@ -89,7 +90,7 @@ func (s *Service) Snapshot(ctx context.Context, freshness model.Freshness) (*Sna
 	if err != nil {
 		return nil, err
 	}
-	s.tidyCache(taken)
+	s.tidyCache(state, asked)
 	scope, cache := model.ScopeOf(ctx), s.cache.Access()
 	cache.Confine(scope)
 	cache.Aside = seat.aside
@@ -100,13 +101,13 @@ func (s *Service) Snapshot(ctx context.Context, freshness model.Freshness) (*Sna
 }
 
 // tidyCache has the cache forget the files that were replaced, every few seconds for as long as queries come.
-func (s *Service) tidyCache(now time.Time) {
+func (s *Service) tidyCache(state model.State, now time.Time) {
 	const every = 5 * time.Second
-	if last := s.tidied.Load(); now.Sub(*last).Abs() >= every && s.tidied.CompareAndSwap(last, &now) {
+	if last := s.tidied.Load(); now.Sub(*last) >= every && s.tidied.CompareAndSwap(last, &now) {
 		go func() {
 			ctx, cancel := context.WithTimeout(context.Background(), every)
 			defer cancel()
-			_ = s.cache.ForgetReplaced(ctx, s.catalog.State) // What stays is dropped as it ages.
+			_ = s.cache.ForgetReplaced(ctx, state, now) // What stays is dropped as it ages.
 		}()
 	}
 }

@@ -24,7 +24,7 @@ type Cache struct {
 	// moves counts how often an entry has gone to the front of its order. It is the clock by which they age.
 	moves    int
 	underWay map[entryKey]*making
-	young    map[model.ID]filePlace
+	young    map[model.ID]youngFile
 }
 
 // order holds entries, the latest first.
@@ -81,7 +81,7 @@ func (c *cached) size() int64 {
 
 // NewCache keeps as much as no work needs.
 func NewCache(objects model.Objects, resources model.Resources) *Cache {
-	c := &Cache{objects: objects, byKey: map[entryKey]*cached{}, underWay: map[entryKey]*making{}, young: map[model.ID]filePlace{}}
+	c := &Cache{objects: objects, byKey: map[entryKey]*cached{}, underWay: map[entryKey]*making{}, young: map[model.ID]youngFile{}}
 	c.sieves.bySecond = map[int64]*sieveRack{}
 	c.account = resources.Cache(model.CacheMemory, func() { c.Size() })
 	return c

@@ -19,6 +19,12 @@ type filePlace struct {
 	minute int64
 }
 
+// youngFile has been listed in its place at or before a time.
+type youngFile struct {
+	filePlace
+	listed time.Time
+}
+
 func isYoung(file model.ID) bool { return time.Since(file.Timestamp()).Abs() < youngAge }
 
 // watch has ForgetReplaced look for a file.
@@ -26,23 +32,21 @@ func (c *Cache) watch(file *model.File) {
 	if isYoung(file.ID) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.young[file.ID] = filePlace{file.Table, points.WindowStart(file.Span.Min, time.Minute)}
+		c.young[file.ID] = youngFile{filePlace{file.Table, points.WindowStart(file.Span.Min, time.Minute)}, time.Now()}
 	}
 }
 
-// ForgetReplaced drops what is kept of the young files that the newest state of a catalog does not list.
-func (c *Cache) ForgetReplaced(ctx context.Context, newest func(context.Context, model.Freshness) (model.State, error)) error {
+// ForgetReplaced drops what is kept of the young files that a state does not list. That was the newest at a time, and may lack those that came since.
+func (c *Cache) ForgetReplaced(ctx context.Context, state model.State, newest time.Time) error {
 	gone, places := absentFiles{}, map[filePlace]bool{}
 	c.mu.Lock()
-	maps.DeleteFunc(c.young, func(file model.ID, _ filePlace) bool { return !isYoung(file) })
-	for file, place := range c.young {
-		gone[file], places[place] = true, true
+	maps.DeleteFunc(c.young, func(file model.ID, _ youngFile) bool { return !isYoung(file) })
+	for id, file := range c.young {
+		if file.listed.Before(newest) {
+			gone[id], places[file.filePlace] = true, true
+		}
 	}
 	c.mu.Unlock()
-	state, err := newest(ctx, model.Freshness{}) // It is no older than the listings that named those files.
-	if err != nil {
-		return err
-	}
 	for place := range places {
 		listing, err := state.Files(ctx, model.Selection{Table: place.table, Span: points.Window(place.minute, time.Minute), Unveiled: true, Screen: gone})
 		if err != nil {

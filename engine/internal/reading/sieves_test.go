@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
+	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -36,5 +37,20 @@ func TestEachFileKeepsItsOwnSieveWhileOthersComeAndGo(t *testing.T) {
 	}
 	if len(racks.bySecond) > 0 {
 		t.Errorf("%d racks are left", len(racks.bySecond))
+	}
+}
+
+func TestASieveOutlivesItsFooter(t *testing.T) {
+	cache, file := NewCache(nil, budget.New(budget.Config{Heap: 2_560_000})), &model.File{ID: model.NewID()}
+	cache.put(&cached{entryKey: footerKey(file), value: new(parquetfile.Reader)})
+	cache.keepSieve(file, parquetfile.Sieve{0})
+	for offset := range int64(100) {
+		cache.put(&cached{entryKey: entryKey{offset: offset, length: 1}, value: []byte{}, bytes: 10_000})
+	}
+	if cache.get(footerKey(file)) != nil || !cache.sieves.has(file.ID) {
+		t.Error("the footer has stayed, or the sieve has gone")
+	}
+	if cache.Forget(file.ID); cache.sieves.has(file.ID) {
+		t.Error("the sieve has outlived its file")
 	}
 }
