@@ -12,6 +12,7 @@ import (
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
+	"github.com/tidewell-grid/keelson/engine/internal/tasks"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -104,11 +105,11 @@ func (s *Service) Snapshot(ctx context.Context, freshness model.Freshness) (*Sna
 func (s *Service) tidyCache(state model.State, now time.Time) {
 	const every = 5 * time.Second
 	if last := s.tidied.Load(); now.Sub(*last) >= every && s.tidied.CompareAndSwap(last, &now) {
-		go func() {
+		tasks.Go(func() {
 			ctx, cancel := context.WithTimeout(context.Background(), every)
 			defer cancel()
 			_ = s.cache.ForgetReplaced(ctx, state, now) // What stays is dropped as it ages.
-		}()
+		})
 	}
 }
 

@@ -57,6 +57,11 @@ func After(delay time.Duration, work func()) *time.Timer {
 	return time.AfterFunc(delay, func() { logPanic(work) })
 }
 
+// AfterEnd is Go once a context has ended, unless stop is called first.
+func AfterEnd(ctx context.Context, work func()) (stop func() bool) {
+	return context.AfterFunc(ctx, func() { logPanic(work) })
+}
+
 func logPanic(work func()) {
 	err := Call(func() error {
 		work()
