@@ -133,6 +133,9 @@ func (c *backupsCopy) sourceIn(ctx context.Context, s *session, backup *state.St
 	stored := backup.View()
 	chain := copies.ChainOf(stored, c.Table)
 	undo, err := c.unhide(ctx, s, backup, copies.HiddenIn(stored, chain))
+	if err == nil {
+		err = copies.CheckUnhidden(stored, backup.View(), c.Table, span)
+	}
 	if err != nil || c.UndoAll {
 		return nil, err
 	}

@@ -65,11 +65,7 @@ func (s Source) LaterDeletes(now *state.View) (deletes []model.Delete, _ error) 
 	if len(s.Tables) == 0 {
 		return nil, model.Refuse(model.Invalid, "the source names no table")
 	}
-	unfound, earlier := slices.Clone(s.Undo), map[string]bool{}
-	for _, id := range s.Earlier {
-		earlier[string(id)] = true
-	}
-	all := now.Deletes()
+	unfound, earlier, all := slices.Clone(s.Undo), s.earlier(), now.Deletes()
 	ended := s.livesEnded(now, all, earlier)
 	for _, erasure := range all {
 		d := erasure.Delete
@@ -82,7 +78,7 @@ func (s Source) LaterDeletes(now *state.View) (deletes []model.Delete, _ error) 
 		case finding == erasures.Untouched:
 		case slices.Contains(s.Undo, d.Index):
 			unfound = slices.DeleteFunc(unfound, func(index uint64) bool { return index == d.Index })
-		case erasure.Record.Drop, s.isOfNamesake(erasure, ended), finding == erasures.Inexact && tookNoShard(erasure):
+		case erasure.Record.Drop, s.isOfNamesake(now, erasure, ended), finding == erasures.Inexact && tookNoShard(erasure):
 		case finding != erasures.Exact || erasure.Record.MaybeDrop:
 			return nil, s.refuse(erasure, finding)
 		default:
@@ -97,6 +93,23 @@ func (s Source) LaterDeletes(now *state.View) (deletes []model.Delete, _ error) 
 	}
 	slices.SortFunc(deletes, func(a, b model.Delete) int { return cmp.Compare(a.Index, b.Index) })
 	return deletes, nil
+}
+
+func (s Source) earlier() map[string]bool {
+	ids := map[string]bool{}
+	for _, id := range s.Earlier {
+		ids[string(id)] = true
+	}
+	return ids
+}
+
+// PassesOverDeletes reports whether a copy would leave out a later delete, as that of a namesake or as the caller has asked.
+func (s Source) PassesOverDeletes(now *state.View) bool {
+	all := now.Deletes()
+	ended := s.livesEnded(now, all, s.earlier())
+	return len(s.Undo) > 0 || slices.ContainsFunc(all, func(erasure *logpb.Erasure) bool {
+		return !erasure.Record.Drop && mayConcern(erasure, s.Tables) && s.isOfNamesake(now, erasure, ended)
+	})
 }
 
 // livesEnded returns, by table, its first drop since the backup, if no older row can have come back under its name.
@@ -127,12 +140,26 @@ func (s Source) livesEnded(now *state.View, all []*logpb.Erasure, earlier map[st
 
 // isOfNamesake reports whether a delete has met only later tables with the names of the source's. One that is final
 // before the drop has erased the rows that this only hid.
-func (s Source) isOfNamesake(erasure *logpb.Erasure, ended map[string]*logpb.RowDelete) bool {
+func (s Source) isOfNamesake(now *state.View, erasure *logpb.Erasure, ended map[string]*logpb.RowDelete) bool {
 	livedOn := func(table string) bool {
 		drop, d := ended[table], erasure.Delete
 		return drop == nil || drop.Index > d.Index || tables.FinalIndex(drop) > tables.FinalIndex(d)
 	}
-	return !slices.ContainsFunc(s.Tables, livedOn) && !slices.ContainsFunc(erasure.Parts, func(part *logpb.Erasure_Part) bool { return livedOn(part.Table) })
+	return !slices.ContainsFunc(s.Tables, livedOn) && !slices.ContainsFunc(erasure.Parts, func(part *logpb.Erasure_Part) bool { return livedOn(part.Table) }) &&
+		slices.ContainsFunc(erasure.Parts, func(part *logpb.Erasure_Part) bool { return metNewRows(now, erasure.Delete, part, ended[part.Table]) })
+}
+
+// metNewRows reports whether a delete is shown to have found rows that came after a drop. Otherwise it was meant for the dropped ones.
+func metNewRows(now *state.View, d *logpb.RowDelete, part *logpb.Erasure_Part, drop *logpb.RowDelete) bool {
+	if part.Files > 0 && tables.FinalIndex(drop) < d.Index {
+		return true
+	}
+	for file := range now.Files(model.Selection{Table: part.Table, Span: model.AllTime()}) {
+		if file.Seen() >= drop.Index && file.Seen() < d.Index {
+			return true
+		}
+	}
+	return false
 }
 
 // tookNoShard reports whether a delete named a shard, and has found no rows of it.

@@ -9,7 +9,9 @@ import (
 	"github.com/tidewell-grid/keelson/internal/recovery/past"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // A backup from within an order's undo window has the rows that the order hides. An undo outlives it, as it does a restore.
@@ -35,6 +37,16 @@ func UndoneAmong(ids [][]byte, index uint64, now *state.View) [][]byte {
 		stands[string(erasure.Delete.Id)] = true
 	}
 	return slices.DeleteFunc(slices.Clone(ids), func(id []byte) bool { return stands[string(id)] })
+}
+
+// CheckUnhidden compares a backup as it is stored with what Unhide has made of it. An undo gives a rollup its rows back only by making windows
+// again, which nothing does in a backup.
+func CheckUnhidden(stored, backup *state.View, table string, span model.Span) error {
+	if windows, found := backup.Jobs().ThinnedWindows(table, span, stored.Jobs(), stored.Position().Index); found {
+		return model.Refuse(model.Precondition, "the backup's windows %s of %q were made without the rows of a delete that has been undone: "+
+			"copy the raw table or another backup, or leave those windows out with --from and --to", spans.Format(windows), table)
+	}
+	return nil
 }
 
 // Unhide takes back, in a backup, those of HiddenIn that the cluster has undone or the caller names by index. It returns the other indexes.

@@ -41,6 +41,7 @@ func TestACopyRepeatsADeleteFromANamesakeOnlyIfThatMayHaveItsRows(t *testing.T) 
 		repeats int
 	}{
 		"is written":  {func(r ruin) { r.save(t, at(2)) }, 0},
+		"has no row":  {func(ruin) {}, 1},
 		"is a copy":   {func(r ruin) { r.copyInto(t, "wind", "wind") }, 1},
 		"has adopted": {func(r ruin) { r.adopt(t, "first") }, 1},
 	} {
@@ -52,6 +53,9 @@ func TestACopyRepeatsADeleteFromANamesakeOnlyIfThatMayHaveItsRows(t *testing.T) 
 		r.erase(t, "wind", firstHour)
 		if got := must(source.LaterDeletes(r.State.View())); len(got) != c.repeats {
 			t.Errorf("if the namesake %s, it repeats %v", name, got)
+		}
+		if got := source.PassesOverDeletes(r.State.View()); got != (c.repeats == 0) {
+			t.Errorf("if the namesake %s, the delete would name the copy: %v", name, got)
 		}
 	}
 }
@@ -84,6 +88,37 @@ func TestACopyHasTheHiddenRowsOfAnOrderThatWasUndoneOrIsNamed(t *testing.T) {
 	})
 }
 
+func TestACopyRefusesTheWindowsThatWereMadeWithoutAnUndoneDeletesRows(t *testing.T) {
+	r, secondHour := newRuin(t), model.Span{Min: hour, Max: 2*hour - 1}
+	r.save(t, firstHour)
+	r.save(t, secondHour)
+	r.rollUp(t, "hours", firstHour)
+	r.land(t, "hours", secondHour)
+	mistake := r.byMistake().erase(t, "wind", at(1))
+	r.land(t, "hours", firstHour)
+	backup := r.backUp(t)
+	stored := backup.View()
+	must(copies.Unhide(backup, copies.HiddenIn(stored, []string{"hours", "wind"}), nil, []uint64{mistake}))
+	expectRefusal(t, copies.CheckUnhidden(stored, backup.View(), "hours", model.AllTime()), "has been undone")
+	check(t, copies.CheckUnhidden(stored, backup.View(), "hours", secondHour))
+	check(t, copies.CheckUnhidden(stored, backup.View(), "wind", model.AllTime()))
+}
+
+func TestADeleteNamesACopyWhosePointsAreOnlyInItsRollup(t *testing.T) {
+	r := newRuin(t)
+	r.command(t, &logpb.JobsCommand{Change: &logpb.JobsCommand_Note_{Note: &logpb.JobsCommand_Note{TableCopy: &logpb.TableCopy{Into: "wind", Sources: []string{"solar"}}}}})
+	copied := r.save(t, firstHour)
+	r.rollUp(t, "hours", firstHour)
+	r.expire(t, copied)
+	r.Commit([]model.File{r.upload(t, "solar", at(1))}, nil)
+	index := r.erase(t, "solar", at(1))
+	view := r.State.View()
+	asked := slices.DeleteFunc(view.Deletes(), func(e *logpb.Erasure) bool { return e.Delete.Index != index })
+	if got := health.DeletionsOf(view, asked, 0, true)[0].Copies; !slices.Equal(got, []string{"wind"}) {
+		t.Errorf("it names %v", got)
+	}
+}
+
 func TestACopyRefusesTheBackupOfASecondCluster(t *testing.T) {
 	r := newRuin(t)
 	r.checkpoint(t)
@@ -95,6 +130,22 @@ func TestACopyRefusesTheBackupOfASecondCluster(t *testing.T) {
 		expectRefusal(t, copies.OriginOf(drill).Check(t.Context(), r.store, r.State.View()), "another history")
 		r = r.restore(t, toTheEnd)
 		r.Pass(0)
+	}
+}
+
+func TestACopyRepeatsAHiddenDeleteUnderAHiddenDropUnlessItMetNewRows(t *testing.T) {
+	for refilled, want := range map[bool]int{false: 1, true: 0} {
+		r := newRuin(t)
+		r.save(t, at(1))
+		source := r.sourceOf("wind")
+		r.byMistake().drop(t, "wind")
+		if refilled {
+			r.save(t, at(2))
+		}
+		r.byMistake().erase(t, "wind", firstHour)
+		if got := must(source.LaterDeletes(r.State.View())); len(got) != want {
+			t.Errorf("with new rows %v, it repeats %v", refilled, got)
+		}
 	}
 }
 

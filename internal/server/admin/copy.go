@@ -54,8 +54,8 @@ func (r Recovery) CopyFiles(ctx context.Context, req *connect.Request[api.CopyFi
 		}
 	}
 	res := &api.CopyFilesResponse{UndoneDeletes: copies.UndoneAmong(req.Msg.HiddenDeletes, req.Msg.BackupIndex, view)}
-	if source := req.Msg.Source; source != nil {
-		deletes, err := copies.Source{Index: source.Index, Tables: source.Tables, Window: req.Msg.Window.AsDuration(), Undo: source.Undo, Earlier: source.EarlierDeletes}.LaterDeletes(view)
+	if req.Msg.Source != nil {
+		deletes, err := sourceOf(req.Msg).LaterDeletes(view)
 		if err != nil {
 			return nil, err
 		}
@@ -80,6 +80,10 @@ func (r Recovery) CopyFiles(ctx context.Context, req *connect.Request[api.CopyFi
 	return respond(res, err)
 }
 
+func sourceOf(req *api.CopyFilesRequest) copies.Source {
+	return copies.Source{Index: req.Source.Index, Tables: req.Source.Tables, Window: req.Window.AsDuration(), Undo: req.Source.Undo, Earlier: req.Source.EarlierDeletes}
+}
+
 func (r Recovery) checkNew(ctx context.Context, table string) error {
 	view, _, err := r.node.Read(ctx, model.Freshness{Linearizable: true})
 	if err != nil {
@@ -91,7 +95,7 @@ func (r Recovery) checkNew(ctx context.Context, table string) error {
 
 // noteCopy records where the rows of a new table come from, before any is saved.
 func (r Recovery) noteCopy(ctx context.Context, view *state.View, req *api.CopyFilesRequest, table string) error {
-	copied := &logpb.TableCopy{Into: req.Into, Sources: req.Source.GetTables(), HasDeleted: req.Source == nil || req.ShowsDeleted || len(req.Source.Undo) > 0}
+	copied := &logpb.TableCopy{Into: req.Into, Sources: req.Source.GetTables(), HasDeleted: req.Source == nil || req.ShowsDeleted || sourceOf(req).PassesOverDeletes(view)}
 	if len(copied.Sources) == 0 {
 		copied.Sources = copies.ChainOf(view, table)
 	}

@@ -49,11 +49,18 @@ func copiesHolding(view *state.View, erasure *logpb.Erasure) (names []string) {
 		isRepeated := copied.Index > erasure.Delete.Index && !copied.HasDeleted && !record.Drop
 		isOfSource := slices.Contains(copied.Sources, record.Raw) || slices.Contains(copied.Sources, record.Named)
 		isReached := copied.Into == record.Raw && copied.Index < erasure.Delete.Index
-		if isOfSource && !isRepeated && !isReached && view.Jobs().ShowsAny(view, []string{copied.Into}, spans.Of(erasure.Delete)) {
+		if isOfSource && !isRepeated && !isReached && showsOrCounts(view, copied.Into, spans.Of(erasure.Delete)) {
 			names = append(names, copied.Into)
 		}
 	}
 	return names
+}
+
+// showsOrCounts reports whether a table, or a rollup above it, has a row that stands for some time of a span.
+func showsOrCounts(view *state.View, table string, span model.Span) bool {
+	lineage := view.Lineage(table)
+	return view.Jobs().ShowsAny(view, []string{table}, spans.Align(span, max(1, int64(lineage.Grain)))) ||
+		slices.ContainsFunc(lineage.Rollups, func(rollup string) bool { return showsOrCounts(view, rollup, span) })
 }
 
 // WithholdLive takes those that a live file needs out of the originals that some deletes name. After a restore, no

@@ -61,6 +61,26 @@ func (v *View) UnremadeDeletes(table string, span model.Span, files jobs.Lister)
 	return indexes
 }
 
+// ThinnedWindows returns some windows within a span that a rollup has made without rows which undos have brought back since an
+// earlier view, of a given index.
+func (v *View) ThinnedWindows(table string, span model.Span, earlier *View, index uint64) (model.Span, bool) {
+	r := v.Table(table).Rollup
+	for tier := range v.chain(table) {
+		was := earlier.Table(tier.Into).Rollup
+		if was == nil {
+			continue
+		}
+		for thinned := range was.windows.Thinned().Spans(r.align(span)) {
+			for waiting := range tier.windows.Dirty().Within(thinned) {
+				if windows := r.align(spans.Clip(waiting.Span, thinned)); waiting.Index > index && windows.Overlaps(span) {
+					return windows, true
+				}
+			}
+		}
+	}
+	return model.Span{}, false
+}
+
 // showsOwed reports whether a rollup has rows within a span in a window that it owes, or that is made from one which is owed.
 func (v *View) showsOwed(r *Tier, span model.Span, files jobs.Lister) bool {
 	for tier := range v.chain(r.Into) {

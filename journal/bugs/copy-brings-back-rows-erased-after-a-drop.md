@@ -1,0 +1,13 @@
+# A copy brought back rows that were erased after the table's drop
+
+**Found** by a tester (a model). It came from [the fix for namesakes](copy-repeats-a-delete-of-a-namesake.md), and no release has it.
+
+**How it showed.** A table was backed up and dropped, a turbine was erased from it, and the table was copied out of the backup. The copy had all 100 erased rows, and the delete's record named no copy.
+
+**Cause.** Any delete after a drop was taken for that of a later table, though nothing had been written since. And the record assumed that a later copy had repeated every delete.
+
+**Fix.** A delete is left out only if it is shown to have met rows from after the drop: a live file from between the two, or files that it has removed once the drop was final. A copy that leaves one out is recorded as one that may have deleted rows.
+
+**Cost.** If the later table's files have all been merged since a delete that is still hidden, that delete is repeated. The copy says so, and `--undo` leaves it out.
+
+**Test.** `TestACopyRepeatsADeleteFromANamesakeOnlyIfThatMayHaveItsRows` and `TestACopyRepeatsAHiddenDeleteUnderAHiddenDropUnlessItMetNewRows`.
