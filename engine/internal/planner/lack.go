@@ -37,3 +37,24 @@ func Avoid(lacks []Lack, legs []Leg, tiers []Tier) error {
 	}
 	return nil
 }
+
+// Substitute is a wider rollup's windows, and the same time in a finer one that is whole there but lacks what the query needs.
+type Substitute struct{ Wide, Fine Leg }
+
+// Substitutes returns those that are only Unproven, each once. If both legs count as many points, the caller passes the wide one to Complete.
+func Substitutes(tiers []Tier) (found []Substitute) {
+	for i := len(tiers) - 1; i > 0; i-- {
+		wide := &tiers[i]
+		for _, fine := range tiers[1:i] {
+			if wide.Grain%fine.Grain != 0 {
+				continue
+			}
+			windows := spansOf(fine.Lacking).widened(wide.Grain).intersect(wide.Unproven).intersect(fine.Whole).minus(wide.Lacking).narrowed(wide.Grain)
+			for _, span := range windows {
+				found = append(found, Substitute{Leg{wide.Table, wide.Grain, span}, Leg{fine.Table, fine.Grain, span}})
+			}
+			wide.Unproven = spansOf(wide.Unproven).minus(windows)
+		}
+	}
+	return found
+}

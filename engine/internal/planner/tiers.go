@@ -38,6 +38,8 @@ type Tier struct {
 	LacksSeries []model.Span
 	// Outdated holds the parts of its outdated windows in which the named table is a raw one whose points have expired.
 	Outdated []model.Span
+	// Unproven holds the windows that are called whole, but may have missed points which a rollup beside it has.
+	Unproven []model.Span
 	// Lacking holds windows that are known to lack something that the query needs, and Cause says what.
 	Lacking []model.Span
 	Cause   string
@@ -71,6 +73,7 @@ func Tiers(records []Record) []Tier {
 		// A source that expires before the raw points never freezes. There the rollup's own windows tell what has reached it.
 		inherited := missed[r.Source].intersect(links[r.Source].frozen.widened(r.Grain))
 		missed[r.Table] = inherited.union(mayHaveMissed(r, tiers, links)).widened(r.Grain)
+		t.Unproven = missed[r.Table].intersect(t.Whole)
 		t.Whole = spansOf(t.Whole).union(thinnedForGood(i, rollups, tiers).minus(l.unrelated(named, r))).minus(missed[r.Table])
 		t.LacksSeries = lackingSeries(i, rollups, tiers).minus(missed[r.Table])
 	}

@@ -167,7 +167,10 @@ func (s *Snapshot) aggregate(ctx context.Context, selector Selector, how Aggrega
 			}
 			return total.result(), nil
 		}
-		if err := planner.Avoid(lacks, legs, tiers); err != nil {
+		if err := s.avoid(ctx, selector, required, lacks, legs, tiers); err != nil {
+			return nil, err
+		}
+		if err := s.substitute(ctx, selector, tiers); err != nil {
 			return nil, err
 		}
 	}

@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -45,4 +46,56 @@ func (a *aggregate) lacks(how Aggregation) []planner.Lack {
 	return slices.SortedFunc(maps.Keys(lacks), func(a, b planner.Lack) int {
 		return cmp.Or(cmp.Compare(a.Span.Min, b.Span.Min), cmp.Compare(a.Cause, b.Cause))
 	})
+}
+
+// avoid keeps the next plan from the windows that have some lacks. Where several rollups were read, each is asked alone, since a
+// step's lack does not tell whose it is.
+func (s *Snapshot) avoid(ctx context.Context, selector Selector, how Aggregation, lacks []planner.Lack, legs []Leg, tiers []planner.Tier) error {
+	var byRollup [][]Leg
+	for _, t := range tiers[1:] {
+		if own := slices.DeleteFunc(slices.Clone(legs), func(leg Leg) bool { return leg.Table != t.Table }); len(own) > 0 {
+			byRollup = append(byRollup, own)
+		}
+	}
+	if len(byRollup) > 1 {
+		for _, own := range byRollup {
+			total, err := s.execute(ctx, selector, how, own)
+			if err != nil {
+				return err
+			}
+			total.settleDetails()
+			if found := total.lacks(how); len(found) > 0 {
+				return planner.Avoid(found, own, tiers)
+			}
+		}
+	}
+	return planner.Avoid(lacks, legs, tiers)
+}
+
+// substitute lets a wider rollup answer for a finer one that has a lack, where their counts show that it has missed no point.
+func (s *Snapshot) substitute(ctx context.Context, selector Selector, tiers []planner.Tier) error {
+	for _, pair := range planner.Substitutes(tiers) {
+		selector.Span = pair.Wide.Span
+		wide, err := s.sumUp(ctx, selector, Totals, pair.Wide)
+		if err != nil {
+			return err
+		}
+		fine, err := s.sumUp(ctx, selector, Totals, pair.Fine)
+		if err != nil {
+			return err
+		}
+		if countOf(wide) == countOf(fine) {
+			planner.Complete(tiers, pair.Wide)
+		}
+	}
+	return nil
+}
+
+func countOf(fields Fields) (count uint64) {
+	for _, field := range fields {
+		for _, row := range field.Rows {
+			count += row.Count
+		}
+	}
+	return count
 }
