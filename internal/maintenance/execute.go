@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/budget"
 	"github.com/tidewell-grid/keelson/internal/guard"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -88,7 +89,7 @@ func (w *worker) execute(ctx context.Context, c call, do executorCall) (made, mo
 	defer cancel()
 	w.calls.awaited.Add(1)
 	defer w.calls.awaited.Add(-1)
-	if c.live {
+	if c.live || c.job.Kind == jobs.Rollup && c.job.MaxTime >= w.Replica.View().Clock().Wall-int64(recentFor) {
 		var end func() time.Duration
 		ctx, end = w.calls.jobs.begin(ctx, 0)
 		defer end()

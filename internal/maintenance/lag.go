@@ -11,6 +11,9 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
+// recentFor is how long after its end a window's revisions come before ingest too. Gateways that overload has put behind catch up within it.
+const recentFor = 2 * time.Minute
+
 // timedCalls holds the calls to the executor that live windows wait for.
 type timedCalls struct {
 	mu sync.Mutex
@@ -47,7 +50,7 @@ func (c *timedCalls) lag() (longest time.Duration) {
 }
 
 // CoreLags returns the longest that a call which is under way has held the cores or waited for them: of a fold that sums new
-// points, and of a live window's job. Fewer points in the cluster shorten the first, and fewer on this writer both.
+// points, and of a live or recent window's job. Fewer points in the cluster shorten the first, and fewer on this writer both.
 // It must be called several times a second.
 func (w *Runner) CoreLags() (ofFolds, ofJobs time.Duration) {
 	return w.calls.folds.lag(), w.calls.jobs.lag()

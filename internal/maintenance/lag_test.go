@@ -36,6 +36,20 @@ func TestALeaderThatIngestBuriesLagsOnceItsWindowIsLate(t *testing.T) {
 	})
 }
 
+func TestARevisionLagsOnlyIfItsWindowIsRecent(t *testing.T) {
+	for age, lags := range map[time.Duration]bool{90 * time.Second: true, time.Hour: false} {
+		t.Run(age.String(), func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				c.rollUp("raw", "sums", time.Second)
+				leader := c.elect(func(n *node) { n.executor = computingOn(n, 300) })
+				c.write("raw", point(-age, "a", 1))
+				_, lag := leader.worstLags(3 * time.Second)
+				c.equal("it lags", lag >= timers.Buried, lags)
+			})
+		})
+	}
+}
+
 // costlyToy's folds take a core for so long over each file.
 type costlyToy struct {
 	foldingToy

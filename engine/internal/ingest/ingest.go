@@ -35,7 +35,7 @@ type Service struct {
 
 // New returns a service that commits to the catalog what it has uploaded.
 func New(c host.Catalog, objects host.Uploader) *Service {
-	r := newRoom(c.Resources().Cores(model.IngestWork))
+	r := newRoom(c.Resources().Cores(model.IngestWork), c.RollupsLag)
 	return &Service{
 		catalog: c, memory: c.Resources().Memory(model.IngestMemory), room: r,
 		queue: newFlushQueue(newFlusher(c, objects, r)), discards: discards{cores: r.cores},
@@ -77,9 +77,6 @@ func (in *Service) write(w http.ResponseWriter, r *http.Request, o options) (err
 	}
 	if policy := in.catalog.Policy(""); policy.Stale {
 		return errors.New("nothing was written: this writer has not caught up with a majority of the writers" + policy.StaleNote)
-	}
-	if in.catalog.RollupsLag() {
-		in.room.giveWay()
 	}
 	admitted, err := in.room.admit(senderOf(r), requestBytes+min(max(r.ContentLength, 0), maxBodyBytes))
 	if err != nil {

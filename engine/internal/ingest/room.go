@@ -26,8 +26,9 @@ var errNoRoom = model.Refuse(model.Overloaded, "this writer holds as many points
 
 // room holds a writer's unanswered writes within a bound, and shares that among their senders.
 type room struct {
-	cores model.Cores
-	lane  lane
+	cores      model.Cores
+	rollupsLag func() bool
+	lane       lane
 
 	mu    sync.Mutex
 	bound bound
@@ -35,6 +36,7 @@ type room struct {
 	held    int64
 	senders map[sender]*share
 	outside outside
+	offers  offers
 	// shared is when it last had several senders.
 	shared time.Time
 	// It last gave a place back at left, and is waking until awake. Each outcome closes ended, and makes another.
@@ -77,14 +79,17 @@ type ticket struct {
 	arrived, ended bool
 }
 
-func newRoom(cores model.Cores) *room {
-	return &room{cores: cores, senders: map[sender]*share{}, ended: make(chan struct{})}
+func newRoom(cores model.Cores, rollupsLag func() bool) *room {
+	return &room{cores: cores, rollupsLag: rollupsLag, senders: map[sender]*share{}, ended: make(chan struct{})}
 }
 
 // admit returns a ticket that must be ended. It comes before the body, which costs a third as much to keep as to parse.
 func (r *room) admit(from sender, announced int64) (*ticket, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.offers.add(from, announced); r.rollupsLag() && r.givesWay(from) {
+		return nil, errRollupsLag
+	}
 	t := &ticket{room: r, sender: from}
 	if err := r.seat(t, announced); err != nil {
 		return nil, err
@@ -207,14 +212,6 @@ func (r *room) moveOutside(t *ticket) {
 func (r *room) charge(t *ticket, bytes int64) {
 	r.held += bytes - t.charged
 	t.charged = bytes
-}
-
-// giveWay narrows the room to its least, since rollups come before ingest. Light senders still have their places, and the
-// writes that follow widen it again.
-func (r *room) giveWay() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.bound.shrink(time.Now(), leastRoom)
 }
 
 // forget lifts the bound.

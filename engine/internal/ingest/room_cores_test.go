@@ -113,26 +113,20 @@ func TestBurstsThatTheCoresHaveTheTimeForAreNotRefused(t *testing.T) {
 
 func TestWhileRollupsLagAFloodGivesWayAndALightSenderDoesNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		const load = fitTheCores * 8 / 10
 		n := onTwoCores(t)
-		var between, flood, light, after agents
-		between.offerFull(t, n, fitTheCores*9/10, 1, "m")
+		var before, flood, light, after agents
+		before.offerFull(t, n, load, 1, "m")
 		n.Lagging.Store(true)
-		light.Go(func() {
-			for range 10 {
-				light.try(t, n, "other f=1 1\n")
-				time.Sleep(100 * time.Millisecond)
-			}
-		})
-		flood.offerFull(t, n, fitTheCores*9/10, 1, "m")
+		light.Go(func() { light.offerFull(t, n, load/20, 1, "other") })
+		flood.offerFull(t, n, load, 1, "m")
 		n.Lagging.Store(false)
-		between.offerFull(t, n, fitTheCores*9/10, 1, "m")
-		after.offerFull(t, n, fitTheCores*9/10, 1, "m")
-		between.Wait()
-		flood.Wait()
-		light.Wait()
-		after.Wait()
-		if saved := flood.saved.Load(); saved == 0 || saved > int64(fitTheCores/2) || light.saved.Load() != 10 || after.refused.Load() > 0 {
-			t.Errorf("the flood: %v; the light sender: %v; a second afterwards: %v", &flood, &light, &after)
+		after.offerFull(t, n, load, 1, "m")
+		for _, senders := range []*agents{&before, &flood, &light, &after} {
+			senders.Wait()
+		}
+		if saved := flood.saved.Load(); saved == 0 || saved > int64(load*6/10) || light.saved.Load() != int64(load/20) || after.refused.Load() > 0 {
+			t.Errorf("the flood: %v; the light sender: %v; afterwards: %v", &flood, &light, &after)
 		}
 	})
 }
