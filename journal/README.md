@@ -134,6 +134,7 @@ Some suspicions [were never traced](suspicions.md), and others [proved to be no 
 - [Loading an export](import.md): Why does the command cut with the writer's own parser, and send one piece at a time?
 - [No status on which an agent drops a sound point](dropped-batches.md): Which paths end in a 4xx, and why may each?
 - [Admitting points by outcome](admission.md): How much does a writer take, and why has that no bound until a write is slow?
+- [Rollups come before ingest](rollups-before-ingest.md): When do writers refuse points for the sake of a late window?
 - [A write's deadline](write-deadline.md): Why must a write have its place in the log within 4 s?
 - [The engine at 2 million points/s](rollup-speed.md): What was the first design of rollups? The next entry replaces its scan.
 - [Summing on vectors](kernel.md): How are points summed without hashing each row?

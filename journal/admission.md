@@ -169,6 +169,6 @@ To lift the bound after a quiet time would let a backlog into a narrow store aga
 - A flood that meets a writer with no bound is taken for its first 4 s, or 2 s beside a light sender. At ten times what a narrow store takes, those 200 writes time out.
 - A flood's first 0.25 s of flushes do not keep to the lane. At ten times that is seconds of the link, and slows the others for as long.
 - The check of files is a second rule, and memory has a wait of its own. The package has grown, where it was meant to shrink.
-- Ingest does not give way to a fold that lags.
+- Ingest did not give way to a fold that lags, [as it now does](rollups-before-ingest.md).
 - A store on which every upload takes over 4 s, however small, keeps the room at its least: 64 KiB and one large write.
 - In 512 MiB, runs of five minutes saved only 43 and 51% of what fits, where shorter ones on more cores had saved all. The cause is not known. It does not seem to be the lane: side by side on two cores each, the builds without and with it saved 0.56 and 0.60 million points a second, in one run of 40 s.
