@@ -11,7 +11,7 @@ Testers found six ways in which `promote` said "every point" and lacked some. Ea
 | How does a mirror know that its cluster has moved? | The new bucket's report names the old one. | The old bucket's stopper, which a lost region never gets. Or only to drop the standbys from a copy, which a `standby add` in the drill undoes. |
 | How are the objects proven? | A listing before the fence, while the loop follows the archive | To trust the last sweep, which may be minutes old. To list and then catch up, since a long listing outlasts the archive's trimming. |
 | Is a stopper that lies ahead taken back after a failure? | No. It counts once it is reached, and the command says that the cluster may stop. | A second promotion may already have seen it reached, and would then be wrong. |
-| How does a move keep plain commits? | They wait for the archive beside a standby. | The old writers' logs, which a promotion may not reach. |
+| How does a move keep plain commits? | [It announces itself](bugs/move-loses-plain-commits.md), and they wait for the archive from then on. | To let them always wait beside a standby, which broke P4. The old writers' logs, which a promotion may not reach. |
 
 ## What the proofs cost
 

@@ -28,7 +28,7 @@ I also took each refusal of an early undo for a violation, but an id that is min
 | The run ends by making its hidden orders final. | Every older check of expiry and of deletes then holds as it was. The other way was to teach each of them the window, which would have loosened them. |
 | 800 series with names of 2,000 characters make each window a MiB. | Folds, additions and windows that are made ahead begin at that size, in every tier. Ordinary series would need about 9,000 of them, and a core for each cluster. |
 | Only two scripts have that ballast. | The scripts take most of CI's time. |
-| Only those two have a standby, and half of the runs of `keelson chaos`. | Beside one, every commit waits for the archive. The scripts would no longer test plain commits, nor that those go on with no bucket. |
+| Only those two have a standby, and half of the runs of `keelson chaos`. | For a while every commit waited for the archive beside one, so the scripts did not test plain commits. That has been taken back, and P4 is judged there too. |
 | Late points pause for 3 s before some top windows close. | With a quarter of the load late, some earlier window was always due again, so none was ever made ahead. A print in a patched build showed that. |
 
 Bugs that were planted in the program itself were caught on real processes: the top tier's sums, an addition that counts its window twice, and an undo window that ends early.

@@ -87,8 +87,8 @@ func stage(t *testing.T, config chaos.Config) *chaos.Stage {
 	return s
 }
 
-// featuresOf gives each test an undo window that its name draws. Only the tests that ask for them have the rest: ballast is
-// costly, and beside a standby no commit is a plain one, which most of these faults aim at.
+// featuresOf gives each test an undo window that its name draws. Only the tests that ask for them have the rest, which
+// is costly.
 func featuresOf(test string) chaos.Features {
 	drawn := chaos.DrawFeatures(uint64(crc32.ChecksumIEEE([]byte(test))))
 	return chaos.Features{UndoWindow: drawn.UndoWindow, Veils: drawn.Veils}

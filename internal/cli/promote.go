@@ -165,6 +165,9 @@ func printPromoted(out io.Writer, cfg mirror.Config, o mirror.Outcome) {
 	switch {
 	case r.Lossless:
 		fmt.Fprintln(out, "The old cluster is fenced, and this one has every point, delete and policy that it confirmed. Stop the old nodes.")
+		if !r.EveryCommit {
+			fmt.Fprintln(out, "It may lack the last plain commits of other programs, since the old writers had stopped or their upgrade was not finished.")
+		}
 	case o.Fence == mirror.Fenced:
 		fmt.Fprintf(out, "The old cluster is fenced, but ITS LATER WRITES, DELETES AND POLICIES ARE LOST: %s.\n", printable(o.Shortfall.Error()))
 	case errors.Is(o.Shortfall, mirror.ErrRemoved):

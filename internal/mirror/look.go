@@ -27,7 +27,8 @@ type Promotion struct {
 
 	m *mirror
 	// old is how far the old bucket went at the look. It is zero unless that holds the cluster.
-	old past.Extent
+	old      past.Extent
+	lookedAt time.Time
 }
 
 // ReadMark returns the mark of a standby, which says where its cluster is.
@@ -86,6 +87,7 @@ func (p *Promotion) isAheadOfOld() bool {
 
 func (p *Promotion) look(ctx context.Context, cluster discovery.Cluster) {
 	p.old, p.Unreached = p.m.reach(ctx, cluster)
+	p.lookedAt = p.m.Runtime.Now()
 	if p.Unreached == nil && p.old.End.Fenced {
 		p.Unreached = p.m.checkStopper(p.old.End.MovesTo)
 	}

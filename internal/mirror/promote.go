@@ -16,6 +16,7 @@ import (
 
 // A promotion is lossless only on three proofs: the cluster's own archive ends in a stopper that names this standby, the standby has
 // every entry up to that, and a listing has shown every object. Without one of them it needs the consent to lose the rest.
+// It also has every plain commit if the state at that stopper shows its announcement.
 
 const (
 	// restPatience is for how long every round may fail while it copies the rest, and every try to fence.
@@ -136,6 +137,11 @@ func (p *Promotion) takeTheRest(ctx context.Context, outcome *Outcome, loseTheRe
 	isOthers := errors.Is(shortfall, ErrRemoved) || errors.Is(shortfall, errOtherHistory)
 	if !isFit() || shortfall != nil && (!loseTheRest || isOthers || ctx.Err() != nil) {
 		return shortfall
+	}
+	if shortfall == nil {
+		if err := p.announce(ctx); err != nil && (!loseTheRest || ctx.Err() != nil) {
+			return err
+		}
 	}
 	return errors.Join(unproven, p.fenceAndCopy(ctx, outcome, behind))
 }

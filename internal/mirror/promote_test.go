@@ -3,16 +3,21 @@ package mirror_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/mirror"
 	"github.com/tidewell-grid/keelson/internal/recovery/past"
 	"github.com/tidewell-grid/keelson/internal/recovery/restore"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/statetest"
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
@@ -33,7 +38,7 @@ func TestAPromotionCopiesWhileTheWritersRunToItsStopper(t *testing.T) {
 		defer promoting.Wait()
 		promoting.Go(func() {
 			outcome, err := must(mirror.Prepare(s.t.Context(), cfg)).Apply(s.t.Context(), false, restore.Options{})
-			if err != nil || !outcome.Lossless {
+			if err != nil || !outcome.Lossless || !outcome.EveryCommit {
 				s.t.Errorf("the promotion ends with %+v: %v", outcome, err)
 			}
 		})
@@ -42,6 +47,7 @@ func TestAPromotionCopiesWhileTheWritersRunToItsStopper(t *testing.T) {
 			file := s.own(len(rows))
 			must(s.from.Create(s.t.Context(), file.Key, rows))
 			s.Commit([]model.File{file}, nil)
+			s.heedAnnouncement()
 			if s.recorder.Flush(s.t.Context(), bucket.Methods{Client: unlisting{bucket.ClientOf(s.from)}}, s.State.View()) != nil {
 				break
 			}
@@ -49,6 +55,37 @@ func TestAPromotionCopiesWhileTheWritersRunToItsStopper(t *testing.T) {
 		}
 		if copied := len(s.keys(s.to, "test/wind/")); saved-copied > lacksAtMost {
 			s.t.Errorf("when writes stop, the standby has %d of %d objects", copied, saved)
+		}
+	})
+}
+
+// heedAnnouncement logs a tick as a leader does.
+func (s *site) heedAnnouncement() {
+	isAnnounced := must(discovery.IsMoveAnnounced(s.t.Context(), s.from, discovery.Cluster{ID: "test", Epoch: 1}))
+	s.Apply(statetest.EncodeTick(s.State.Level(), state.Tick{Wall: s.Now, MoveAnnounced: isAnnounced}))
+}
+
+func TestAMoveFencesNoWritersThatRunAndHaveNotTakenUpItsAnnouncement(t *testing.T) {
+	atSite(t, func(s *site) {
+		cfg := s.keep(s.south(), s.north())
+		var promoting sync.WaitGroup
+		defer promoting.Wait()
+		promoting.Go(func() {
+			if outcome, err := s.promote(cfg, false); outcome.Fence != mirror.Unfenced || !strings.Contains(fmt.Sprint(err), "announcement") {
+				s.t.Errorf("the promotion ends with the fence at %v: %v", outcome.Fence, err)
+			}
+		})
+		for range 30 {
+			time.Sleep(2 * time.Second)
+			s.archive()
+		}
+	})
+}
+
+func TestAMoveFromWritersThatHaveStoppedDoesNotClaimEveryCommit(t *testing.T) {
+	atSite(t, func(s *site) {
+		if outcome := must(s.promote(s.keep(s.south(), s.north()), false)); !outcome.Lossless || outcome.EveryCommit {
+			s.t.Errorf("it is lossless: %v, and claims every commit: %v", outcome.Lossless, outcome.EveryCommit)
 		}
 	})
 }
@@ -69,7 +106,7 @@ func (s *site) losingTheRace(times int, answer error, putAhead func()) bucket.St
 	next := must(chain.Last(s.t.Context())).Cursor.Number + 1
 	return watching(s.from, func(r bucket.Request) error {
 		switch {
-		case r.Op != bucket.Create || times == 0:
+		case r.Op != bucket.Create || r.Key == layout.MoveKey || times == 0:
 		case r.Key == chain.Key(next):
 			times, next = times-1, next+1
 			s.save(rows)
@@ -88,7 +125,7 @@ func TestAPromotionThatIsBrokenOffWithItsStopperAheadSaysSoAndRunsAgain(t *testi
 		defer interrupt()
 		far, isAhead := cfg, new(atomic.Bool)
 		far.Primary.Store = watching(s.losingTheRace(2, nil, func() { isAhead.Store(true) }), func(bucket.Request) error {
-			if isAhead.Load() && len(s.keys(s.from, layout.LogPrefix)) > 3 {
+			if isAhead.Load() && len(s.keys(s.from, layout.SegmentPrefix("test", 1))) > 3 {
 				interrupt()
 			}
 			return ctx.Err()

@@ -50,6 +50,8 @@ type Tick struct {
 	// ArchivedThrough is the last index that the archive has. No later order becomes final. A tick without it, as all
 	// are below level 7, knows of no undo window.
 	ArchivedThrough *uint64
+	// MoveAnnounced, from level 8, is set if a promotion is about to fence the archive.
+	MoveAnnounced bool
 }
 
 // Encode returns the command for a cluster at a level that this build serves.
@@ -60,7 +62,7 @@ func (t Tick) Encode(at level.Level) []byte {
 		settings.UndoWindow = 0
 	}
 	tick := &logpb.Tick{Wall: t.Wall.UnixNano(), Elapsed: int64(t.Elapsed), Settings: settings.Proto(), Archived: t.Archived}
-	tick.ArchivedThrough = t.ArchivedThrough
+	tick.ArchivedThrough, tick.MoveAnnounced = t.ArchivedThrough, t.MoveAnnounced
 	if !t.Vouched.IsZero() {
 		tick.Bucket = t.Vouched.UnixNano()
 	}

@@ -13,7 +13,7 @@ import (
 // files of the node's executor, and is nil if it has none.
 //
 // By default all waits for the archive that needs the bucket anyway: an order, a value, a write of points, and a change or a merge
-// of the executor's files. A plain commit does not, so it stays quick, and goes on while the bucket is down. Beside a standby it waits too.
+// of the executor's files. A plain commit does not, so it stays quick, and goes on while the bucket is down.
 func (v *View) Durability(command []byte, asked model.Durability, owns func(model.File) bool) model.Durability {
 	var waits bool
 	if encoded, isChange := cutChange(command); !isChange {
@@ -32,7 +32,7 @@ func (v *View) Durability(command []byte, asked model.Durability, owns func(mode
 
 // Waits reports whether the Durability of a change comes to model.Archived.
 func (v *View) Waits(change model.Change, owns func(model.File) bool) bool {
-	if v.settings.ArchiveCommits || v.HasStandby() {
+	if v.settings.ArchiveCommits || change.AsOf != 0 && v.HasStandby() {
 		return true
 	}
 	if change.Durability != model.DefaultDurability {
@@ -45,18 +45,26 @@ func (v *View) Waits(change model.Change, owns func(model.File) bool) bool {
 // An adoption loses none, since it is confirmed only with its last change.
 func (v *View) addsUntraced(change model.Change, owns func(model.File) bool) bool {
 	return slices.ContainsFunc(change.Add, func(f model.File) bool {
-		return len(v.jobs.Table(f.Table).Targets) > 0 && owns(f) && !model.IsAlias(f.Key) && !f.IsUnsynced()
+		return len(v.jobs.Table(f.Table).Targets) > 0 && owns(f) && !model.IsAlias(f.Key) && (!f.IsUnsynced() || v.HasStandby())
 	})
 }
 
-// HasStandby reports whether a promotion may end the cluster while it runs. Only the archive shows that at once, so a change
-// that did not wait for it could be confirmed behind the fence, and lost though no disk has failed.
+// HasStandby reports whether a promotion may end the cluster while it runs. Only the archive shows that at once, so a write
+// of points that did not wait for it could be confirmed behind the fence, and lost though no disk has failed.
 func (v *View) HasStandby() bool { return len(v.jobs.Standbys()) > 0 }
 
-// WaitsUnderStandby reports whether a command is a change that always waits for the archive while the cluster has a standby.
-func WaitsUnderStandby(command []byte) bool {
-	_, isChange := cutChange(command)
-	return isChange
+// WaitsForPromotion reports whether the answer to a command that this state has applied must wait for the archive, whatever
+// its caller has asked for.
+func (v *View) WaitsForPromotion(command []byte) bool {
+	if v.move == 0 && !v.HasStandby() {
+		return false
+	}
+	encoded, isChange := cutChange(command)
+	if !isChange || v.move != 0 {
+		return isChange
+	}
+	change, _, _ := new(decoder).change(encoded)
+	return change.AsOf != 0
 }
 
 // removes reports whether a change removes a file of some kind. Its frame is large enough to make a request's stack

@@ -31,7 +31,7 @@ func (v *View) scalars() *logpb.Summary {
 	return &logpb.Summary{
 		Wall: v.clock.Wall, Now: v.clock.Now, Horizon: v.clock.Horizon, Grace: int64(v.clock.Grace),
 		Settings: v.settings.Proto(), Graces: v.graces.proto(), Extensions: v.extensions.proto(), Age: int64(v.age),
-		ValuesChanged: v.values.Changed,
+		ValuesChanged: v.values.Changed, CommitsWaitUntil: uint64(v.move),
 	}
 }
 
@@ -39,7 +39,7 @@ func (s *State) loadScalars(summary *logpb.Summary) {
 	s.clock = Clock{summary.GetWall(), summary.GetNow(), summary.GetHorizon(), time.Duration(summary.GetGrace()), summary.GetSettings() != nil}
 	s.settings, s.graces = roster.SettingsFromProto(summary.GetSettings()), gracesFromProto(summary.GetGraces())
 	s.extensions, s.age = extensionsFromProto(summary.GetExtensions()), time.Duration(summary.GetAge())
-	s.values.Changed = summary.GetValuesChanged()
+	s.values.Changed, s.move = summary.GetValuesChanged(), announcement(summary.GetCommitsWaitUntil())
 }
 
 // Maps returns the large parts of the state.

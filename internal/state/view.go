@@ -33,6 +33,7 @@ type View struct {
 	extensions extensions
 	age        time.Duration
 	values     values.Set
+	move       announcement
 	// veils is set if listings hide what the tables have veiled.
 	veils bool
 	// plans is set if listings leave out the deletes that are not final.
@@ -43,7 +44,7 @@ type View struct {
 
 // View returns the present state, in constant time.
 func (s *State) View() *View {
-	return &View{s.position, s.roster, s.clock, s.settings, s.graces, s.catalog.Freeze(), s.ids.records.Freeze(), s.ids.floor, s.voids.Freeze(), s.jobs.Freeze(), s.marks, s.extensions, s.age, s.values, false, false, nil}
+	return &View{s.position, s.roster, s.clock, s.settings, s.graces, s.catalog.Freeze(), s.ids.records.Freeze(), s.ids.floor, s.voids.Freeze(), s.jobs.Freeze(), s.marks, s.extensions, s.age, s.values, s.move, false, false, nil}
 }
 
 // Position returns the place of the last entry applied.

@@ -6,8 +6,15 @@
 
 **Cause.** Only the archive shows a promotion's fence at once, and a plain commit did not wait for it.
 
-**Fix.** While a standby is listed, every commit waits for the archive. To take the fenced writers' logs was weighed. But they may be down or out of the promotion's reach, and it could then never claim every commit.
+**A wrong fix.** At first every commit waited for the archive while a standby was listed. None was then confirmed in an outage of the bucket, which broke P4, and the promise and its check were narrowed to fit. That was never released.
 
-**Cost.** Beside a standby, another program's commit takes one or two writes to the bucket, and none is confirmed while the bucket is down.
+**Fix.** The promotion writes `_keelson/log/move`, which its present rights allow. The leader reads it once a second while a standby is listed, and its ticks repeat it. From the first such tick, commits wait. The promotion fences only once it has replayed that tick, and claims every commit only if the state at the stopper still has it.
+A tick that takes the announcement back counts only once it is archived. Otherwise a new leader, or the removal of the standby, could make commits plain again behind the fence.
 
-**Test.** `TestAPlainCommitThatIsSavedJustAfterAStandbyWaitsForTheArchive`. `TestStandbys` now demands every confirmed change of a lossless promotion.
+To take the fenced writers' logs lost: it needs a word from enough writers that each has stopped confirming, and a replay beyond the stopper.
+
+**Limit.** Below level 8 no tick has the field. The leader still lets commits wait once it has read the announcement, and the promotion gives it 3 s, but claims nothing.
+
+**Cost.** One request a second beside a standby. A move begins its fence about a second later, or up to 5 s later if the old writers have stopped. The pause in writes is the same. A promotion that is broken off leaves commits waiting for 2 minutes.
+
+**Test.** `TestPlainCommitsGoOnBesideAStandbyWhileTheArchiveIsDown`, `TestNoCommitIsPlainOnceAMoveIsAnnounced` and its neighbours, and `TestAMoveFencesNoWritersThatRunAndHaveNotTakenUpItsAnnouncement`. `TestStandbys` demands every confirmed change of a lossless promotion, and chaos judges P4 beside a standby again.

@@ -2,8 +2,10 @@ package discovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -82,4 +84,32 @@ func ReadStandbyReport(ctx context.Context, store bucket.Store, name string) (St
 // Write replaces the report that has the ETag, or with none creates it.
 func (r StandbyReport) Write(ctx context.Context, store bucket.Store, name, etag string) (string, error) {
 	return write(ctx, store, layout.StandbyKey(name), r, etag)
+}
+
+// announcementLife bounds the time for which a promotion that is broken off keeps commits waiting for the archive.
+const announcementLife = 2 * time.Minute
+
+// announcement says that a promotion is about to fence a cluster's archive.
+type announcement struct {
+	Cluster
+	// At is by the bucket's clock.
+	At time.Time `json:"at"`
+}
+
+// AnnounceMove asks a cluster to let every commit wait for the archive.
+func AnnounceMove(ctx context.Context, store bucket.Store, cluster Cluster) error {
+	_, etag, err := readOwn[announcement](ctx, store, layout.MoveKey)
+	if err == nil {
+		_, err = write(ctx, store, layout.MoveKey, announcement{cluster, store.Time()}, etag)
+	}
+	if errors.Is(err, bucket.ErrPrecondition) { // Another promotion's does as well.
+		return nil
+	}
+	return err
+}
+
+// IsMoveAnnounced reports whether AnnounceMove has lately been called.
+func IsMoveAnnounced(ctx context.Context, store bucket.Store, cluster Cluster) (bool, error) {
+	last, _, err := readOwn[announcement](ctx, store, layout.MoveKey)
+	return last.Cluster == cluster && store.Time().Sub(last.At).Abs() < announcementLife, err
 }

@@ -117,19 +117,39 @@ func (c *Core) onceArchived(done requests.Done) requests.Done {
 	}
 }
 
-// heedingStandby makes a change wait for the archive after all, if the cluster has a standby once that is saved.
-// The writer that let it go without may not have known of the standby, and only the leader is sure to.
+// heedingStandby makes a change wait for the archive after all, if a promotion calls for that once it is saved.
+// The writer that let it go without may not have known of that, and only the leader is sure to.
 func (c *Core) heedingStandby(op *peerpb.Op, done requests.Done) requests.Done {
-	if op.Archived() || !state.WaitsUnderStandby(op.GetCommand()) {
+	if op.Archived() || !state.IsChange(op.GetCommand()) {
 		return done
 	}
 	return func(at model.Position, err error) {
-		if view := c.Replica.View(); view != nil && view.HasStandby() {
+		knowsOfMove := c.leading != nil && c.leading.moveAnnounced != nil && *c.leading.moveAnnounced // Below level 8 no state shows it.
+		if view := c.Replica.View(); knowsOfMove || view != nil && view.WaitsForPromotion(op.GetCommand()) {
 			c.onceArchived(done)(at, err)
 		} else {
 			done(at, err)
 		}
 	}
+}
+
+// NoteMove tells a leader whether the bucket holds a promotion's announcement.
+func (c *Core) NoteMove(isAnnounced bool) {
+	if c.leading != nil {
+		c.leading.moveAnnounced = &isAnnounced
+	}
+}
+
+// moveAnnounced returns what the next tick is to say. A leader that has yet to look in the bucket repeats the last one's word.
+func (c *Core) moveAnnounced() bool {
+	view, seen := c.Replica.View(), c.leading.moveAnnounced
+	if seen == nil {
+		return view.MoveAnnounced()
+	}
+	if *seen && !view.MoveAnnounced() {
+		c.archive.Hurry(c.last.Index + 1) // The promotion waits for that tick.
+	}
+	return *seen
 }
 
 // AwaitArchived answers once an entry that this writer has applied is in the archive.

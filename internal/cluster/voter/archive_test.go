@@ -108,25 +108,16 @@ func TestOnlyWhatWaitsForTheArchiveNeedsIt(t *testing.T) {
 
 // A promotion would lose such a write, and say that it had lost none.
 func TestAnUnsyncedWriteThatIsSavedJustAfterAStandbyWaitsForTheArchive(t *testing.T) {
-	waitsBesideAStandby(t, (*sim.Cluster).NewUnsynced)
-}
-
-func TestAPlainCommitThatIsSavedJustAfterAStandbyWaitsForTheArchive(t *testing.T) {
-	waitsBesideAStandby(t, (*sim.Cluster).NewChange)
-}
-
-func waitsBesideAStandby(t *testing.T, newChange func(*sim.Cluster) *sim.Change) {
-	t.Helper()
 	s, leader, _ := start(t, sim.Config{Writers: 3, Readers: 1})
 	denyArchive(true, s.Nodes...)
 	for _, n := range s.Nodes {
-		s.Send(n, newChange(s.Cluster)).Succeeds(promptly)
+		s.Send(n, s.NewUnsynced()).Succeeds(promptly)
 	}
 	s.Send(leader, s.NewStandby())
 	var changes []*sim.Change
 	var replies []*sim.Reply
 	for i, n := range s.Nodes {
-		changes = append(changes, newChange(s.Cluster))
+		changes = append(changes, s.NewUnsynced())
 		replies = append(replies, s.Send(n, changes[i]))
 	}
 	for _, reply := range replies {

@@ -38,6 +38,8 @@ type leading struct {
 	doubted []doubted
 	// admission shares the links among the writers' long changes.
 	admission requests.Admission
+	// moveAnnounced is nil until NoteMove has been called in this term.
+	moveAnnounced *bool
 
 	// rosterIndex is the last entry that may change the writers; no other is proposed until it applies.
 	rosterIndex   uint64

@@ -20,6 +20,7 @@ func (c *Core) tickCommand(elapsed time.Duration) []byte {
 			tick.Archived = &logpb.SegmentName{Number: end.Number, Sum: end.Sum}
 		}
 	}
+	tick.MoveAnnounced = c.roster.Level >= level.Eight && c.moveAnnounced()
 	return tick.Encode(c.roster.Level)
 }
 

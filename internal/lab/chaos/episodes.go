@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -118,7 +117,7 @@ func (s *Stage) withoutBucket(bucket Fault, able []*local.Node) (end func()) {
 	if s.config.Writers%2 == 0 {
 		majority = record.Kept
 	}
-	ends := []func(){s.Announce("bare majority with "+bucket.Kind, s.lackingBucket(majority), Except(s.Core(model.Writer), able...)...)}
+	ends := []func(){s.Announce("bare majority with "+bucket.Kind, majority, Except(s.Core(model.Writer), able...)...)}
 	for _, n := range able {
 		ends = append(ends, bucket.begin(s, n))
 	}
@@ -221,11 +220,7 @@ func (s *Stage) Outrun(f Fault) {
 
 // AllAlike inflicts on every writer a fault that leaves them up and connected.
 func (s *Stage) AllAlike(f Fault, length time.Duration) {
-	majority := record.Kept
-	if strings.HasPrefix(f.Kind, "bucket") {
-		majority = s.lackingBucket(majority)
-	}
-	defer s.Announce("every writer: "+f.Kind, majority)()
+	defer s.Announce("every writer: "+f.Kind, record.Kept)()
 	for _, n := range s.Core(model.Writer) {
 		defer f.begin(s, n)()
 	}
@@ -234,7 +229,7 @@ func (s *Stage) AllAlike(f Fault, length time.Duration) {
 
 // BucketDown freezes or kills the bucket's server.
 func (s *Stage) BucketDown(freeze bool, length time.Duration) {
-	defer s.Announce("bucket down", s.lackingBucket(record.Kept))()
+	defer s.Announce("bucket down", record.Kept)()
 	if freeze {
 		s.Bucket.Freeze()
 		defer s.Bucket.Thaw()

@@ -20,7 +20,7 @@ type Features struct {
 	UndoWindow time.Duration
 	// Veils lets the first retention be undone too, so that it only hides points for that long.
 	Veils bool
-	// Standby adds a second bucket and its mirror. No commit is then a plain one.
+	// Standby adds a second bucket and its mirror.
 	Standby bool
 	// Ballast makes windows so large that they are folded, added to and made ahead.
 	Ballast bool
@@ -52,15 +52,6 @@ func (s *Stage) layOutStandby() (*load.Bucket, error) {
 	}
 	s.Rig.Disk(standby.Bucket.Name).Detached = true
 	return bucketAt(standby.Store), nil
-}
-
-// lackingBucket returns what is owed while no writer can use the bucket. Beside a standby that is no answer, since every change
-// then waits for the archive.
-func (s *Stage) lackingBucket(otherwise record.Majority) record.Majority {
-	if s.config.Standby {
-		return record.Doubtful
-	}
-	return otherwise
 }
 
 // FailMirror kills or freezes the mirror for a time.

@@ -203,6 +203,8 @@ func (r *region) checkPromoted(outcome mirror.Outcome, wasCutOff bool) {
 		r.Reached["a promotion gives up the rest"]++
 	case outcome.Source.Index < r.history.confirmed:
 		r.violate(Standby, "a lossless promotion ends at %d, and entry %d was confirmed", outcome.Source.Index, r.history.confirmed)
+	case !outcome.EveryCommit && r.loaded:
+		r.violate(Standby, "a promotion beside writers that run does not claim every commit")
 	default:
 		r.Reached["a promotion loses nothing"]++
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/mirror"
 	"github.com/tidewell-grid/keelson/internal/recovery/restore"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -68,7 +69,7 @@ func (s *scenario) newRegion() *region {
 }
 
 // stormBesideAStandby adds one to a cluster at rest, and plays another storm. The standby must then catch up, and be fit for a
-// promotion. It comes after the timed phases, since every commit waits for the archive beside it, and so needs the bucket.
+// promotion.
 func (s *scenario) stormBesideAStandby() {
 	if s.Err() != nil {
 		return
@@ -142,6 +143,17 @@ func (r *region) addStandby() {
 func (c *Cluster) NewStandby() *Change {
 	standby := &logpb.Standby{Name: standbyName, Location: standbyPlace.Location.String()}
 	return c.order(&logpb.Order{Action: &logpb.Order_AddStandby{AddStandby: standby}})
+}
+
+// NewRemovalOfStandby returns the order that undoes NewStandby.
+func (c *Cluster) NewRemovalOfStandby() *Change {
+	return c.order(&logpb.Order{Action: &logpb.Order_RemoveStandby{RemoveStandby: standbyName}})
+}
+
+// AnnounceMove does what a promotion does before it fences.
+func (c *Cluster) AnnounceMove() {
+	members := c.View().Roster()
+	must(0, discovery.AnnounceMove(context.Background(), c.store, discovery.Cluster{ID: members.Cluster, Epoch: members.Epoch}))
 }
 
 func (r *region) isAdded() bool {

@@ -56,7 +56,8 @@ type Report struct {
 	Files    int   `json:"files"`
 	// EveryPoint is set if the restore is Lossless, and the bucket's objects bear that out: none is absent, and none Unaccounted.
 	EveryPoint bool `json:"everyPoint"`
-	// EveryCommit is set if the restore is Lossless, and enough logs have survived to hold every plain commit that was confirmed.
+	// EveryCommit is set if the restore is Lossless, and has every plain commit that was confirmed. Enough logs have
+	// survived to show that, or the old cluster has taken up the announcement of a promotion.
 	EveryCommit bool `json:"everyCommit"`
 	// Newer is Ended, if that is later than the source.
 	Newer *Point `json:"newerCheckpoint,omitempty"`

@@ -49,6 +49,7 @@ func PlanPromotion(ctx context.Context, cfg Config, promotion Promotion) (*Resto
 	r.Source, r.Ended, r.EndedLevel, r.Files = past.PointOf(last), past.PointOf(last), last.Level(), last.Catalog().Len()
 	r.Copy, r.Promoted, r.MovedFrom = true, true, promotion.MovedFrom
 	r.Archived, r.Lossless, r.EveryPoint = promotion.Lossless, promotion.Lossless, promotion.Lossless
+	r.EveryCommit = promotion.Lossless && last.MoveAnnounced()
 	if err := r.chooseLevel(false); err != nil {
 		return nil, err
 	}

@@ -436,8 +436,10 @@ type Tick struct {
 	Archived *SegmentName `protobuf:"bytes,7,opt,name=archived,proto3" json:"archived,omitempty"`
 	// From level 7: the last index that the archive has. Only a tick with this counts toward the undo window.
 	ArchivedThrough *uint64 `protobuf:"varint,490,opt,name=archived_through,json=archivedThrough,proto3,oneof" json:"archived_through,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From level 8: a promotion has announced that it is about to fence the archive.
+	MoveAnnounced bool `protobuf:"varint,810,opt,name=move_announced,json=moveAnnounced,proto3" json:"move_announced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tick) Reset() {
@@ -531,6 +533,13 @@ func (x *Tick) GetArchivedThrough() uint64 {
 		return *x.ArchivedThrough
 	}
 	return 0
+}
+
+func (x *Tick) GetMoveAnnounced() bool {
+	if x != nil {
+		return x.MoveAnnounced
+	}
+	return false
 }
 
 type SegmentName struct {
@@ -723,8 +732,10 @@ type Summary struct {
 	// From level 7: the database's own values, and the last index at which one was set or removed.
 	Values        []*Value `protobuf:"bytes,700,rep,name=values,proto3" json:"values,omitempty"`
 	ValuesChanged uint64   `protobuf:"varint,701,opt,name=values_changed,json=valuesChanged,proto3" json:"values_changed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From level 8: every commit waits for the archive until that has this index. It is the highest one while a move is announced.
+	CommitsWaitUntil uint64 `protobuf:"varint,810,opt,name=commits_wait_until,json=commitsWaitUntil,proto3" json:"commits_wait_until,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -858,6 +869,13 @@ func (x *Summary) GetValues() []*Value {
 func (x *Summary) GetValuesChanged() uint64 {
 	if x != nil {
 		return x.ValuesChanged
+	}
+	return 0
+}
+
+func (x *Summary) GetCommitsWaitUntil() uint64 {
+	if x != nil {
+		return x.CommitsWaitUntil
 	}
 	return 0
 }
@@ -996,7 +1014,7 @@ const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\"\t\n" +
 	"\aReserve\"\x1d\n" +
 	"\x05Raise\x12\x14\n" +
-	"\x05level\x18\x01 \x01(\rR\x05level\"\xd3\x02\n" +
+	"\x05level\x18\x01 \x01(\rR\x05level\"\xfb\x02\n" +
 	"\x04Tick\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x18\n" +
 	"\aelapsed\x18\x02 \x01(\x03R\aelapsed\x12\x18\n" +
@@ -1007,7 +1025,8 @@ const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\vbucket_down\x18\xd2\x01 \x01(\bR\n" +
 	"bucketDown\x127\n" +
 	"\barchived\x18\a \x01(\v2\x1b.keelson.log.v1.SegmentNameR\barchived\x12/\n" +
-	"\x10archived_through\x18\xea\x03 \x01(\x04H\x00R\x0farchivedThrough\x88\x01\x01B\x13\n" +
+	"\x10archived_through\x18\xea\x03 \x01(\x04H\x00R\x0farchivedThrough\x88\x01\x01\x12&\n" +
+	"\x0emove_announced\x18\xaa\x06 \x01(\bR\rmoveAnnouncedB\x13\n" +
 	"\x11_archived_through\"7\n" +
 	"\vSegmentName\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x10\n" +
@@ -1022,7 +1041,7 @@ const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12&\n" +
 	"\fverdict_hash\x18\x03 \x01(\x06H\x00R\vverdictHash\x88\x01\x01B\x0f\n" +
-	"\r_verdict_hash\"\x8d\x04\n" +
+	"\r_verdict_hash\"\xbc\x04\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12.\n" +
@@ -1041,7 +1060,8 @@ const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"extensions\x12\x11\n" +
 	"\x03age\x18\xea\x03 \x01(\x03R\x03age\x12.\n" +
 	"\x06values\x18\xbc\x05 \x03(\v2\x15.keelson.log.v1.ValueR\x06values\x12&\n" +
-	"\x0evalues_changed\x18\xbd\x05 \x01(\x04R\rvaluesChanged\"5\n" +
+	"\x0evalues_changed\x18\xbd\x05 \x01(\x04R\rvaluesChanged\x12-\n" +
+	"\x12commits_wait_until\x18\xaa\x06 \x01(\x04R\x10commitsWaitUntil\"5\n" +
 	"\tExtension\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x12\n" +
 	"\x04left\x18\x02 \x01(\x03R\x04leftB7Z5github.com/tidewell-grid/keelson/internal/state/logpbb\x06proto3"

@@ -8,6 +8,7 @@
 //	_keelson/checkpoints/...             snapshots of the state; see package checkpoint
 //	_keelson/log/CLUSTER/EPOCH/NUMBER    the committed log; see package archive
 //	_keelson/log/tails/ID                the end of a writer's log, while it has no leader
+//	_keelson/log/move                    the announcement of a promotion
 //	_keelson/orders/CLUSTER/INDEX-TIME   an order that a restore from an old backup must repeat
 //	_keelson/restores/EPOCH.json         the report of the restore that began an epoch
 //	_keelson/restores/EPOCH.originals    the adopted files that it left to the backups of the history that it ended
@@ -40,6 +41,8 @@ const (
 	LedgerPrefix = bucket.LedgerPrefix
 	// LogPrefix holds the archives of all epochs.
 	LogPrefix = model.OwnPrefix + "log/"
+	// MoveKey holds a promotion's announcement. Only those who may fence the archive may write it.
+	MoveKey = LogPrefix + "move"
 	// ProbePrefix holds the scratch objects of the check of the store.
 	ProbePrefix = model.OwnPrefix + "probe/"
 )

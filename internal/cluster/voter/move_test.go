@@ -1,0 +1,63 @@
+package voter_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/lab/sim"
+	"github.com/tidewell-grid/keelson/internal/level"
+)
+
+func TestPlainCommitsGoOnBesideAStandbyWhileTheArchiveIsDown(t *testing.T) {
+	s, leader, _ := start(t, sim.Config{Writers: 3, Readers: 1})
+	s.Send(leader, s.NewStandby()).Succeeds(time.Second)
+	denyArchive(true, s.Nodes...)
+	s.Run(5 * time.Second)
+	for _, n := range s.Nodes {
+		s.Commit(n).Succeeds(promptly)
+	}
+}
+
+// announcedMove returns a cluster whose archive has ended just after it has taken up the announcement of a move.
+func announcedMove(t *testing.T, at level.Level) (*sim.Script, *sim.Node) {
+	t.Helper()
+	s, leader, _ := start(t, sim.Config{Writers: 5, Readers: 1, Level: at})
+	s.Send(leader, s.NewStandby()).Succeeds(time.Second)
+	s.AnnounceMove()
+	s.Run(2 * time.Second)
+	equal(t, "the log shows the announcement", s.View().MoveAnnounced(), at >= level.Eight)
+	denyArchive(true, s.Nodes...)
+	return s, leader
+}
+
+func TestNoCommitIsPlainOnceAMoveIsAnnounced(t *testing.T) {
+	for _, at := range []level.Level{level.Seven, level.Eight} {
+		t.Run(fmt.Sprint("level ", at), func(t *testing.T) {
+			s, _ := announcedMove(t, at)
+			for _, n := range s.Nodes {
+				s.Commit(n).IsInDoubt()
+			}
+		})
+	}
+}
+
+// A promotion may have fenced the archive by then, and have claimed every commit.
+func TestNeitherANewLeaderNorTheRemovalOfTheStandbyEndsAnAnnouncementBehindTheFence(t *testing.T) {
+	s, leader := announcedMove(t, level.Eight)
+	leader.Crash()
+	s.Run(2 * time.Second)
+	other := s.Leader()
+	s.Commit(other).IsInDoubt()
+	s.Send(other, s.NewRemovalOfStandby()).IsInDoubt()
+	equal(t, "the move is announced", s.View().MoveAnnounced(), false)
+	s.Commit(other).IsInDoubt()
+}
+
+func TestCommitsArePlainAgainAfterAPromotionThatWasBrokenOff(t *testing.T) {
+	s, _ := announcedMove(t, level.Eight)
+	denyArchive(false, s.Nodes...)
+	s.Run(2*time.Minute + 5*time.Second)
+	denyArchive(true, s.Nodes...)
+	s.Commit(s.Leader()).Succeeds(promptly)
+}
