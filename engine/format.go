@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"io"
+
 	"github.com/tidewell-grid/keelson/engine/internal/host"
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/model"
@@ -10,7 +12,7 @@ import (
 type Format struct{}
 
 // Check returns an error if an object is not what was written or adopted for a file. It passes the files of other databases.
-func (Format) Check(file model.File, object []byte) error {
+func (Format) Check(file model.File, object *io.SectionReader) error {
 	return parquetfile.CheckWhole(&file, object)
 }
 

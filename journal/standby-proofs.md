@@ -45,4 +45,3 @@ It has no holds, erasures or restores that go back, and no writer that races a p
 ## What stays
 
 - After `--lose-the-rest`, nothing fences the old bucket when it returns. The promotion has ended by then. A mirror may write only its report there, and must end at a promotion. The old writers have no right to the standby, so that the first region's keys cannot destroy it. Each way to a fence gives up one of those.
-- The mirror holds each object whole in memory. The store's client has no upload in parts. A mapped file was weighed, but a cancelled request may still read its body after the call has returned, so it could never be unmapped.

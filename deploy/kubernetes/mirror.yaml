@@ -52,6 +52,7 @@ spec:
             limits: {memory: 4Gi}
           volumeMounts:
             - {name: aws, mountPath: /etc/aws, readOnly: true}
+            - {name: tmp, mountPath: /tmp}
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
@@ -59,3 +60,5 @@ spec:
       volumes:
         - name: aws
           configMap: {name: keelson-mirror}
+        - name: tmp
+          emptyDir: {}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"sync"
 	"time"
 
@@ -83,6 +82,7 @@ func (c *copier) copyAll(ctx context.Context, files iter.Seq[model.File], ended 
 
 func (c *copier) copy(ctx context.Context, file model.File) error {
 	object, err := c.read(ctx, file)
+	defer object.discard()
 	if isLack(err) {
 		return err
 	}
@@ -96,77 +96,106 @@ func (c *copier) copy(ctx context.Context, file model.File) error {
 }
 
 // read returns a file's object, if that is sound.
-func (c *copier) read(ctx context.Context, file model.File) ([]byte, error) {
+func (c *copier) read(ctx context.Context, file model.File) (load, error) {
 	object, err := c.readPieces(ctx, file)
 	if errors.Is(err, errUnsound) { // Another program may state no size, or a wrong one.
-		object, _, err = c.Primary.Get(ctx, file.Key)
+		object.discard()
+		object = load{}
+		object.Body, _, err = c.Primary.Get(ctx, file.Key)
 	}
-	switch {
+	switch size := uint64(object.Size()); {
 	case err != nil:
-		return nil, err
-	case len(object) == 0 && file.Bytes > 0: // That is a seal, which came after the object was deleted.
-		return nil, fmt.Errorf("get %s: %w", file.Key, bucket.ErrNotFound)
-	case uint64(len(object)) < file.Bytes && (c.isForeign == nil || !c.isForeign(file)):
-		return nil, fmt.Errorf("%s %w: it has %d bytes, and not %d", file.Key, errUnsound, len(object), file.Bytes)
-	case c.Format == nil:
-		return object, nil
-	}
-	if err := c.Format.Check(file, object); err != nil {
-		return nil, fmt.Errorf("%s %w: %w", file.Key, errUnsound, err)
-	}
-	return object, nil
-}
-
-// readPieces returns errUnsound unless the object has the size that the file states.
-func (c *copier) readPieces(ctx context.Context, file model.File) ([]byte, error) {
-	size := int64(file.Bytes)
-	if size <= 0 {
-		return nil, errUnsound
-	}
-	readAt := func(offset int64) ([]byte, error) {
-		length := min(pieceBytes, size-offset)
-		asked := length
-		if offset+length == size {
-			asked++ // A longer object shows itself.
-		}
-		piece, err := c.Primary.GetRange(ctx, file.Key, offset, asked)
-		if errors.Is(err, bucket.ErrRange) || err == nil && int64(len(piece)) != length {
-			return nil, errUnsound
-		}
-		return piece, err
-	}
-	if size <= pieceBytes {
-		return readAt(0)
-	}
-	if size > permits*permitBytes { // No more memory than the room is taken on the file's word alone.
-		if _, err := readAt((size - 1) / pieceBytes * pieceBytes); err != nil {
-			return nil, err
+	case size == 0 && file.Bytes > 0: // That is a seal, which came after the object was deleted.
+		err = fmt.Errorf("get %s: %w", file.Key, bucket.ErrNotFound)
+	case size < file.Bytes && (c.isForeign == nil || !c.isForeign(file)):
+		err = fmt.Errorf("%s %w: it has %d bytes, and not %d", file.Key, errUnsound, size, file.Bytes)
+	case c.Format != nil:
+		if err = c.Format.Check(file, object.Content()); err != nil {
+			err = fmt.Errorf("%s %w: %w", file.Key, errUnsound, err)
 		}
 	}
-	object := make([]byte, size)
-	err := machine.EachAtMost(c.Runtime, slices.Collect(slices.Chunk(object, pieceBytes)), pieceWidth, func(i int, into []byte) error {
-		piece, err := readAt(int64(i) * pieceBytes)
-		copy(into, piece)
-		return err
-	})
 	return object, err
 }
 
+// readPieces returns errUnsound unless the object has the size that the file states.
+func (c *copier) readPieces(ctx context.Context, file model.File) (object load, err error) {
+	size := int64(file.Bytes)
+	if size <= 0 {
+		return object, errUnsound
+	}
+	if size <= pieceBytes {
+		object.Body, err = readPiece(ctx, c.Primary, file.Key, 0, size)
+		return object, err
+	}
+	if size > permits*permitBytes { // No more than the room is taken on the file's word alone.
+		if _, err := readPiece(ctx, c.Primary, file.Key, (size-1)/pieceBytes*pieceBytes, size); err != nil {
+			return object, err
+		}
+	}
+	object = c.newLoad(size)
+	return object, c.eachPiece(ctx, c.Primary, file.Key, size, object.put)
+}
+
+// eachPiece reads an object of a size, and passes on several pieces at once.
+func (c *copier) eachPiece(ctx context.Context, store bucket.Store, key string, size int64, take func(piece []byte, offset int64) error) error {
+	return machine.EachAtMost(c.Runtime, make([]struct{}, (size-1)/pieceBytes+1), pieceWidth, func(i int, _ struct{}) error {
+		piece, err := readPiece(ctx, store, key, int64(i)*pieceBytes, size)
+		if err != nil {
+			return err
+		}
+		return take(piece, int64(i)*pieceBytes)
+	})
+}
+
+// readPiece returns errUnsound if the piece shows that the object has another size.
+func readPiece(ctx context.Context, store bucket.Store, key string, offset, size int64) ([]byte, error) {
+	length := min(pieceBytes, size-offset)
+	asked := length
+	if offset+length == size {
+		asked++ // A longer object shows itself.
+	}
+	piece, err := store.GetRange(ctx, key, offset, asked)
+	if errors.Is(err, bucket.ErrRange) || err == nil && int64(len(piece)) != length {
+		return nil, errUnsound
+	}
+	return piece, err
+}
+
 // write stores an object in the standby. A key stands for one content, so any other that it holds is damage.
-func (c *copier) write(ctx context.Context, key string, object []byte) error {
-	_, err := c.Standby.Create(ctx, key, object)
+func (c *copier) write(ctx context.Context, key string, object load) error {
+	request := object.Request
+	request.Op, request.Key = bucket.Create, key
+	_, err := bucket.ClientOf(c.Standby.Store).Do(ctx, request)
 	if errors.Is(err, bucket.ErrPrecondition) {
-		var stored []byte
-		var etag string
-		stored, etag, err = c.Standby.Get(ctx, key)
-		if err == nil && !bytes.Equal(stored, object) {
-			_, err = c.Standby.Swap(ctx, key, object, etag)
+		if request.ETag, err = c.findOther(ctx, key, object); request.ETag != "" {
+			request.Op = bucket.Swap
+			_, err = bucket.ClientOf(c.Standby.Store).Do(ctx, request)
 		}
 	}
 	if err == nil {
-		c.count(len(object))
+		c.count(object.Size())
 	}
 	return err
+}
+
+// findOther returns the ETag of what the standby has at a key, or "" if that is the object.
+func (c *copier) findOther(ctx context.Context, key string, object load) (etag string, _ error) {
+	if object.Spooled == nil {
+		stored, etag, err := c.Standby.Get(ctx, key)
+		if err != nil || bytes.Equal(stored, object.Body) {
+			return "", err
+		}
+		return etag, nil
+	}
+	if err := c.eachPiece(ctx, c.Standby, key, object.Size(), object.compare); !errors.Is(err, errUnsound) {
+		return "", err
+	}
+	for stored, err := range bucket.Objects(ctx, c.Standby, key) {
+		if err != nil || stored.Key == key {
+			return `"` + stored.ETag + `"`, err
+		}
+	}
+	return "", bucket.ErrNotFound
 }
 
 // expect begins a long copy.
@@ -189,7 +218,7 @@ func (c *copier) finish() {
 	c.expected = tally{}
 }
 
-func (c *copier) count(bytes int) {
+func (c *copier) count(bytes int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.done.objects++

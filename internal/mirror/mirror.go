@@ -20,6 +20,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -78,7 +79,7 @@ func (s Side) location() string { return s.Place.Location.String() }
 // Format is what a database knows of its files.
 type Format interface {
 	// Check returns an error if an object is not what was written for a file. It passes one that it cannot judge.
-	Check(file model.File, object []byte) error
+	Check(file model.File, object *io.SectionReader) error
 	// Companion returns the key of the model.Companion of an adopted file, or "".
 	Companion(file model.File) string
 	// Owns reports whether the database has written or adopted a file.

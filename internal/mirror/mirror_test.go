@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -114,7 +115,8 @@ func (picky) Companion(model.File) string { return "" }
 
 func (picky) Owns(model.File) bool { return false }
 
-func (picky) Check(_ model.File, object []byte) error {
+func (picky) Check(_ model.File, content *io.SectionReader) error {
+	object := must(io.ReadAll(content))
 	if !bytes.Equal(object, rows) {
 		return errors.New("those are no rows")
 	}

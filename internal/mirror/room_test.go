@@ -1,14 +1,15 @@
 package mirror_test
 
 import (
+	"bytes"
 	"context"
-	"errors"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/mirror"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -94,15 +95,28 @@ func TestAStoreThatIsSlowWhateverItIsSentStillGetsManyCopiesAtOnce(t *testing.T)
 }
 
 func TestAMirrorHoldsOnlyAPartOfALargeObjectAtOnce(t *testing.T) {
+	need.Long(t)
 	atSite(t, func(s *site) {
-		file := s.save(make([]byte, 24<<20))
-		var whole error
-		must(mirror.Once(s.t.Context(), between(s.from, watching(s.to, func(r bucket.Request) error {
-			if uint64(len(r.Body)) == file.Bytes {
-				whole = errors.New("the whole object is in memory")
+		object := bytes.Repeat([]byte("0123456789a"), 6<<20)
+		file := s.save(object)
+		small := func(r bucket.Request) error {
+			if len(r.Body) > 4<<20 || r.Op == bucket.Get && r.Key == file.Key {
+				s.t.Errorf("all of %s is in memory", r.Key)
 			}
 			return nil
-		}))))
-		known.Bug(s.t, whole, "in memory")
+		}
+		damaged := slices.Concat(object[:len(object)-1], []byte("?"))
+		for _, before := range [][]byte{nil, object, damaged, object[:5]} {
+			s.to = bucket.NewMemory(time.Now)
+			must(mirror.Once(s.t.Context(), between(watching(s.from, small), watching(s.to, func(r bucket.Request) error {
+				if r.Op == bucket.Create && r.Key == file.Key && before != nil {
+					_, _ = s.to.Create(s.t.Context(), file.Key, before) // It is there if this is the second copy.
+				}
+				return small(r)
+			}))))
+			if copied, _, err := s.to.Get(s.t.Context(), file.Key); !bytes.Equal(copied, object) {
+				s.t.Errorf("over %d bytes, the copy has %d: %v", len(before), len(copied), err)
+			}
+		}
 	})
 }

@@ -1,8 +1,10 @@
 package bucket
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"sync/atomic"
 	"time"
 )
@@ -32,6 +34,8 @@ type Request struct {
 	Body           []byte
 	ETag           string
 	Keys           []string
+	// Spooled, if set, takes the place of Body. It is for an object that is too large to hold in memory.
+	Spooled *io.SectionReader
 	// A List starts behind the key After, or goes on from the Token of an empty page.
 	After, Token string
 	// Since, if set, is the time for which a write is signed, by this machine's clock. The store then refuses it from
@@ -42,6 +46,22 @@ type Request struct {
 
 	// flaw is set only by the probe.
 	flaw flaw
+}
+
+// Content returns a new reader of what a write stores.
+func (r Request) Content() *io.SectionReader {
+	if r.Spooled != nil {
+		return io.NewSectionReader(r.Spooled, 0, r.Spooled.Size())
+	}
+	return io.NewSectionReader(bytes.NewReader(r.Body), 0, int64(len(r.Body)))
+}
+
+// Size returns the length of what a write stores.
+func (r Request) Size() int64 {
+	if r.Spooled != nil {
+		return r.Spooled.Size()
+	}
+	return int64(len(r.Body))
 }
 
 // Reply is the answer to a Request.
@@ -139,6 +159,11 @@ func (s inProcess) Do(ctx context.Context, r Request) (reply Reply, err error) {
 	}
 	if r.flaw == oldSignature { // Nor does it take a signature.
 		return reply, fmt.Errorf("put %s: %w", r.Key, ErrSkewed)
+	}
+	if r.Spooled != nil {
+		if r.Body, err = io.ReadAll(r.Content()); err != nil {
+			return reply, err
+		}
 	}
 	switch r.Op {
 	case Get:

@@ -1,7 +1,6 @@
 package bucket
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -70,7 +69,7 @@ func (s *S3) send(ctx context.Context, r Request) (reply Reply, err error) {
 }
 
 func (s *S3) put(ctx context.Context, r Request) (Reply, error) {
-	in := &s3.PutObjectInput{Bucket: &s.location.Bucket, Key: s.absolute(r.Key), Body: bytes.NewReader(r.Body)}
+	in := &s3.PutObjectInput{Bucket: &s.location.Bucket, Key: s.absolute(r.Key), Body: r.Content()}
 	if r.Op == Create {
 		in.IfNoneMatch = new("*")
 	} else {

@@ -100,7 +100,7 @@ func (c *call) await(ctx context.Context, wake time.Time) error {
 	}
 	now := c.runtime.Now()
 	moved := c.request.Moved.Load()
-	if body := int64(len(c.request.Body)); body > 0 { // A store may take every copy of an upload, and answer none.
+	if body := c.request.Size(); body > 0 { // A store may take every copy of an upload, and answer none.
 		moved = min(moved, mostResent*body)
 	}
 	if moved != c.moved || c.movedAt.IsZero() {

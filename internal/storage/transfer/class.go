@@ -103,7 +103,7 @@ type policy struct {
 func policyOf(class Class, r bucket.Request) policy {
 	const many = 1 << 10
 	p := policy{delay: timers.Hedge, maxDelay: timers.SlowestBucket, pause: firstPause, tries: 4, throttledTries: 12}
-	p.bytesTime = time.Duration(min(r.Length+int64(len(r.Body)), 1<<32)) * time.Second / byteRate
+	p.bytesTime = time.Duration(min(r.Length+r.Size(), 1<<32)) * time.Second / byteRate
 	switch class {
 	case Maintenance, Trial:
 		p.patience, p.throttledPatience = jobPatience, jobPatience

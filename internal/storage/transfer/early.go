@@ -28,7 +28,7 @@ func (c *call) earlyDelay() time.Duration {
 	if gauge.lasting.Time() == 0 { // A new leader has yet to write to the archive, but it has flushed.
 		gauge = &c.gauges[Ingest][bucket.Create]
 	}
-	usual, size := gauge.earlyCopy(), len(c.request.Body)
+	usual, size := gauge.earlyCopy(), c.request.Size()
 	switch {
 	case c.lags != nil:
 		return askEvery

@@ -217,7 +217,7 @@ func (v view) Do(ctx context.Context, r bucket.Request) (bucket.Reply, error) {
 	case err == nil || r.Op != bucket.Create && r.Op != bucket.Swap:
 	case !doubt && bucket.IsRefusal(err):
 		err = notApplied{err}
-	case v.class != Control && v.newKey == nil && r.ETag != bucket.NoETag && errors.Is(err, bucket.ErrPrecondition):
+	case v.class != Control && v.newKey == nil && r.ETag != bucket.NoETag && r.Spooled == nil && errors.Is(err, bucket.ErrPrecondition):
 		return v.recognize(ctx, r, err)
 	}
 	return reply, err
