@@ -82,7 +82,7 @@ func (c *promoteCommand) Run(ctx context.Context, console *Console) error {
 
 // open finds the old bucket by the standby's claim.
 func (c *promoteCommand) open(ctx context.Context, console *Console) (cfg mirror.Config, err error) {
-	cfg = mirror.Config{Runtime: machine.System(), Format: engine.Format{}, Logger: slog.New(slog.NewTextHandler(console.Err, nil))}
+	cfg = mirror.Config{Runtime: machine.System(), Format: engine.Format{}, Ask: restore.AskOverHTTP, Logger: slog.New(slog.NewTextHandler(console.Err, nil))}
 	cfg.Standby, err = openSide(ctx, bucket.Config{URL: c.Bucket, Endpoint: c.S3Endpoint}, mirrorCallLimit)
 	if err != nil {
 		return cfg, err
@@ -166,7 +166,7 @@ func printPromoted(out io.Writer, cfg mirror.Config, o mirror.Outcome) {
 	case r.Lossless:
 		fmt.Fprintln(out, "The old cluster is fenced, and this one has every point, delete and policy that it confirmed. Stop the old nodes.")
 		if !r.EveryCommit {
-			fmt.Fprintln(out, "It may lack the last plain commits of other programs, since the old writers had stopped or their upgrade was not finished.")
+			fmt.Fprintln(out, "It may lack the last plain commits of other programs, since the old writers had stopped, were out of reach, or had not finished their upgrade.")
 		}
 	case o.Fence == mirror.Fenced:
 		fmt.Fprintf(out, "The old cluster is fenced, but ITS LATER WRITES, DELETES AND POLICIES ARE LOST: %s.\n", printable(o.Shortfall.Error()))

@@ -29,6 +29,8 @@ type Promotion struct {
 	// old is how far the old bucket went at the look. It is zero unless that holds the cluster.
 	old      past.Extent
 	lookedAt time.Time
+	// announcedAt is zero until the move has been announced.
+	announcedAt time.Time
 }
 
 // ReadMark returns the mark of a standby, which says where its cluster is.

@@ -28,6 +28,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/recovery/past"
+	"github.com/tidewell-grid/keelson/internal/recovery/restore"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/archive"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -92,6 +93,8 @@ type Config struct {
 	Primary, Standby Side
 	// Format may be nil.
 	Format Format
+	// Ask, if set, lets a promotion ask the old writers whether they run.
+	Ask    restore.Ask
 	Logger *slog.Logger
 }
 

@@ -109,7 +109,7 @@ func (p *Promotion) apply(ctx context.Context, outcome *Outcome, loseTheRest boo
 // takeTheRest returns no error only on all three proofs.
 //
 // It catches up and lists before it fences, so that writes pause only for the last moments, and a standby that cannot be made whole
-// costs the cluster nothing. With the consent to lose the rest it fences all the same, so that the old cluster confirms no more.
+// costs the cluster only slower commits for a while. With the consent to lose the rest it fences all the same, so that the old cluster confirms no more.
 func (p *Promotion) takeTheRest(ctx context.Context, outcome *Outcome, loseTheRest bool, isFit func() bool) error {
 	m, unread := p.m, p.old.End.Unread
 	if p.old.ID == "" || !loseTheRest && (p.Unreached != nil || unread != nil) {
@@ -120,6 +120,9 @@ func (p *Promotion) takeTheRest(ctx context.Context, outcome *Outcome, loseTheRe
 		if err := m.abandonPromotion(ctx); err != nil {
 			return err
 		}
+	}
+	if p.Unreached == nil {
+		_ = p.announce(ctx) // So the log shows it by the end of the listing. It is tried again then.
 	}
 	behind := m.until(ctx, restPatience, func() bool { return m.covers(p.old) || m.chainCovers(p.old) })
 	if p.Unreached != nil {
@@ -139,7 +142,7 @@ func (p *Promotion) takeTheRest(ctx context.Context, outcome *Outcome, loseTheRe
 		return shortfall
 	}
 	if shortfall == nil {
-		if err := p.announce(ctx); err != nil && (!loseTheRest || ctx.Err() != nil) {
+		if err := p.awaitAnnouncement(ctx); err != nil && (!loseTheRest || ctx.Err() != nil) {
 			return err
 		}
 	}

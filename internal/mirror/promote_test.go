@@ -82,6 +82,16 @@ func TestAMoveFencesNoWritersThatRunAndHaveNotTakenUpItsAnnouncement(t *testing.
 	})
 }
 
+func TestAMoveFencesNoWritersThatSaveWithoutTheirBucket(t *testing.T) {
+	atSite(t, func(s *site) {
+		cfg := s.keep(s.south(), s.north())
+		cfg.Ask = func(context.Context, string) (string, error) { return fmt.Sprint("test/", time.Now().UnixNano()), nil }
+		if outcome, err := s.promote(cfg, false); outcome.Fence != mirror.Unfenced || !strings.Contains(fmt.Sprint(err), "announcement") {
+			t.Errorf("the promotion ends with the fence at %v: %v", outcome.Fence, err)
+		}
+	})
+}
+
 func TestAMoveFromWritersThatHaveStoppedDoesNotClaimEveryCommit(t *testing.T) {
 	atSite(t, func(s *site) {
 		if outcome := must(s.promote(s.keep(s.south(), s.north()), false)); !outcome.Lossless || outcome.EveryCommit {

@@ -9,7 +9,7 @@ import (
 )
 
 // moveInterval is how often the leader of a cluster with a standby looks for a promotion's announcement.
-const moveInterval = time.Second
+const moveInterval = 500 * time.Millisecond
 
 // watchForMove passes that on to the Core. A look that fails changes nothing, since a promotion goes only by the log.
 func (w *writer) watchForMove(ctx context.Context) error {

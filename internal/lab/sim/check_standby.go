@@ -122,6 +122,11 @@ func (r *region) checkPrimaryWrite(write bucket.Request) {
 	switch {
 	case write.Key == layout.StandbyKey(standbyName):
 		r.checkReport()
+	case write.Key == layout.MoveKey:
+		r.note("promoter", "a move is announced")
+	case write.Key == layout.SuccessorKey:
+		r.note("mirror", "the old cluster is told of the promotion")
+		r.unchecked = true
 	case strings.HasPrefix(write.Key, layout.LogPrefix), write.Op == bucket.Delete:
 		r.note("promoter", "the old archive is fenced")
 		r.unchecked = true
@@ -201,8 +206,10 @@ func (r *region) checkPromoted(outcome mirror.Outcome, wasCutOff bool) {
 		r.violate(Standby, "a promotion is lossless: %v, and was cut off: %v (%v)", outcome.Lossless, wasCutOff, outcome.Shortfall)
 	case wasCutOff:
 		r.Reached["a promotion gives up the rest"]++
-	case outcome.Source.Index < r.history.confirmed:
-		r.violate(Standby, "a lossless promotion ends at %d, and entry %d was confirmed", outcome.Source.Index, r.history.confirmed)
+	case outcome.Source.Index < r.history.waited:
+		r.violate(Standby, "a lossless promotion ends at %d, and entry %d was confirmed as archived", outcome.Source.Index, r.history.waited)
+	case outcome.EveryCommit && outcome.Source.Index < r.history.confirmed:
+		r.violate(Standby, "a promotion claims every commit up to %d, and entry %d was confirmed", outcome.Source.Index, r.history.confirmed)
 	case !outcome.EveryCommit && r.loaded:
 		r.violate(Standby, "a promotion beside writers that run does not claim every commit")
 	default:

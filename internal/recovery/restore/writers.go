@@ -7,11 +7,14 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
 
 // AppliedHeader is in a node's answer at /livez. It lets a restore, which has no credential, see whether
@@ -81,6 +84,20 @@ func getApplied(ctx context.Context, node string) (string, error) {
 		return applied, nil
 	}
 	return "", errors.New("it answers, and does not say what it has applied")
+}
+
+// savingWithin is a time in which a cluster with a majority saves several entries.
+const savingWithin = time.Second
+
+// IsSaving reports whether any writer of a cluster is seen to apply changes. ask may be nil.
+func IsSaving(ctx context.Context, runtime machine.Runtime, ask Ask, members roster.Roster) bool {
+	w := &watcher{Config: Config{Runtime: runtime, Watch: Watch{Ask: ask}}}
+	for _, writer := range members.Writers() {
+		w.addresses = append(w.addresses, writer.Address)
+	}
+	before := w.askAll(ctx)
+	runs := slices.ContainsFunc(w.addresses, func(address string) bool { return before.serves(address, members.Cluster) })
+	return runs && runtime.Sleep(ctx, savingWithin) == nil && w.askAll(ctx).movedSince(before, members.Cluster)
 }
 
 // answers holds what the writers said at one time, by address. One that could not be asked is absent.
