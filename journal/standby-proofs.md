@@ -44,4 +44,4 @@ It has no holds, erasures or restores that go back, and no writer that races a p
 
 ## What stays
 
-- After `--lose-the-rest`, nothing fences the old bucket when it returns. The promotion has ended by then. A mirror may write only its report there, and must end at a promotion. The old writers have no right to the standby, so that the first region's keys cannot destroy it. Each way to a fence gives up one of those.
+After `--lose-the-rest`, an old cluster confirms writes for as long as it is cut off. [It stops once the mirror reaches it](bugs/old-cluster-runs-on-after-a-promotion.md).

@@ -173,7 +173,7 @@ func printPromoted(out io.Writer, cfg mirror.Config, o mirror.Outcome) {
 	case errors.Is(o.Shortfall, mirror.ErrRemoved):
 		fmt.Fprintln(out, "THE LATER WRITES, DELETES AND POLICIES ARE LOST to this cluster. The old one had removed this standby, and is left alone.")
 	case o.Shortfall != nil:
-		fmt.Fprintln(out, "THE LATER WRITES, DELETES AND POLICIES ARE LOST. The old cluster is not fenced: if it still runs, it goes on confirming writes. Stop it, and send all clients here.")
+		fmt.Fprintln(out, "THE LATER WRITES, DELETES AND POLICIES ARE LOST. The old cluster is not fenced: if it still runs, it goes on confirming writes until the mirror reaches its bucket. Stop it, and send all clients here.")
 	}
 	printAbsent(out, o.Absent)
 	fmt.Fprintf(out, "Now start the nodes on %v, with empty data directories.\n", cfg.Standby.Place.Location)

@@ -182,6 +182,9 @@ func Run(ctx context.Context, cfg Config) error {
 	if ctx.Err() == nil && !errors.Is(err, ErrPromoted) {
 		m.reportEnd(ctx, err)
 	}
+	if ctx.Err() == nil {
+		cfg.tellOfPromotion(ctx)
+	}
 	return err
 }
 

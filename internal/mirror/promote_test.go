@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/mirror"
 	"github.com/tidewell-grid/keelson/internal/recovery/past"
@@ -181,22 +180,35 @@ func TestTheLoserOfTwoPromotionsIsToldOnlyThat(t *testing.T) {
 	})
 }
 
+// Package voter tests what the writers make of it.
 func TestAnOldClusterStopsOnceItCanBeReachedAfterAPromotionWithALoss(t *testing.T) {
-	atSite(t, func(s *site) {
-		cfg, primary := s.keep(s.south(), s.north()), &severable{Store: s.from}
-		cfg.Primary.Store = primary
-		primary.isLost.Store(true)
-		must(s.promote(cfg, true))
-		primary.isLost.Store(false)
-		if err := s.mirrorFor(cfg, time.Minute); err == nil {
-			s.t.Fatal("its mirror runs on")
-		}
-		var wrong error
-		if s.confirms() {
-			wrong = errors.New("the old cluster still confirms")
-		}
-		known.Bug(s.t, wrong, "still confirms")
-	})
+	for _, mirrorRuns := range []bool{true, false} {
+		atSite(t, func(s *site) {
+			cfg, primary := s.keep(s.south(), s.north()), &severable{Store: s.from}
+			cfg.Primary.Store = primary
+			ended := make(chan error)
+			run := func() { ended <- s.mirrorFor(cfg, 2*time.Hour) }
+			if mirrorRuns {
+				go run()
+				time.Sleep(time.Second)
+			}
+			primary.isLost.Store(true)
+			outcome := must(s.promote(cfg, true))
+			if !mirrorRuns {
+				go run()
+			}
+			time.Sleep(time.Hour)
+			primary.isLost.Store(false)
+			time.Sleep(time.Second)
+			want := discovery.Successor{Cluster: "test", Location: cfg.Standby.Place.Location.String(), Index: outcome.Source.Index}
+			if got := must(discovery.ReadSuccessor(s.t.Context(), s.from)); got != want {
+				t.Errorf("the old cluster is told %+v, and not %+v", got, want)
+			}
+			if <-ended == nil {
+				t.Error("the mirror runs on")
+			}
+		})
+	}
 }
 
 func TestAStandbyFollowsARestoreThatHasOvertakenItsBrokenOffPromotion(t *testing.T) {

@@ -8,8 +8,12 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 )
 
-// moveInterval is how often the leader of a cluster with a standby looks for a promotion's announcement.
-const moveInterval = 500 * time.Millisecond
+const (
+	// moveInterval is how often the leader of a cluster with a standby looks for a promotion's announcement.
+	moveInterval = 500 * time.Millisecond
+	// successorInterval is how often each writer looks for a promotion that has happened without it.
+	successorInterval = time.Second
+)
 
 // watchForMove passes that on to the Core. A look that fails changes nothing, since a promotion goes only by the log.
 func (w *writer) watchForMove(ctx context.Context) error {
@@ -33,4 +37,23 @@ func (w *writer) lookForMove(ctx context.Context) (bool, error) {
 	ctx, cancel := w.cfg.Runtime.WithTimeout(ctx, recordTimeout)
 	defer cancel()
 	return discovery.IsMoveAnnounced(ctx, w.records, w.cluster)
+}
+
+// watchForSuccessor tells the Core of a standby that a mirror has reported as promoted. Every writer looks, so that no change of
+// leader lets a write through.
+func (w *writer) watchForSuccessor(ctx context.Context) error {
+	var known discovery.Successor
+	for w.cfg.Runtime.Sleep(ctx, successorInterval) == nil {
+		if view := w.cfg.Replica.View(); view == nil || !view.HasStandby() {
+			continue
+		}
+		look, cancel := w.cfg.Runtime.WithTimeout(ctx, recordTimeout)
+		successor, err := discovery.ReadSuccessor(look, w.records)
+		cancel()
+		if err == nil && successor != known {
+			known = successor
+			w.tell(func(c *voter.Core) { c.Successor = successor })
+		}
+	}
+	return nil
 }

@@ -102,6 +102,12 @@ func HidesRows(data []byte) bool {
 	return order.GetRevocable() && order.GetDelete() != nil
 }
 
+// RemovesStandby reports whether a command is the order to remove one.
+func RemovesStandby(data []byte) bool {
+	var cmd logpb.Command
+	return !IsChange(data) && proto.Unmarshal(data, &cmd) == nil && cmd.GetJobs().GetOrder().GetRemoveStandby() != ""
+}
+
 // MayListObjects reports whether a command is a change of files, or a step of a job.
 func MayListObjects(data []byte) bool {
 	var cmd logpb.Command

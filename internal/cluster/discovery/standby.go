@@ -113,3 +113,26 @@ func IsMoveAnnounced(ctx context.Context, store bucket.Store, cluster Cluster) (
 	last, _, err := readOwn[announcement](ctx, store, layout.MoveKey)
 	return last.Cluster == cluster && store.Time().Sub(last.At).Abs() < announcementLife, err
 }
+
+// Successor is a standby that has been promoted, and could not fence its cluster.
+type Successor struct {
+	Cluster  string `json:"cluster"`
+	Location string `json:"location"`
+	// Index is the last that it had. A standby that was added at its location after that is another.
+	Index uint64 `json:"index,string"`
+}
+
+// ReadSuccessor returns the zero value if there is none.
+func ReadSuccessor(ctx context.Context, store bucket.Store) (Successor, error) {
+	successor, _, err := readOwn[Successor](ctx, store, layout.SuccessorKey)
+	return successor, err
+}
+
+// Write tells the cluster in a bucket of its successor.
+func (s Successor) Write(ctx context.Context, store bucket.Store) error {
+	stored, etag, err := readOwn[Successor](ctx, store, layout.SuccessorKey)
+	if err == nil && stored != s {
+		_, err = write(ctx, store, layout.SuccessorKey, s, etag)
+	}
+	return err
+}

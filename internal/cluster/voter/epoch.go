@@ -174,3 +174,15 @@ func (c *Core) releaseDoubted() {
 	}
 	c.leading.doubted = nil
 }
+
+// checkNoSuccessor refuses a client's command that the promoted standby would never get. The standby's removal ends that.
+func (c *Core) checkNoSuccessor(command []byte) error {
+	if c.Successor.Cluster == "" || c.Successor.Cluster != c.roster.Cluster {
+		return nil
+	}
+	standby := c.Replica.View().Jobs().StandbyAt(c.Successor.Location)
+	if standby == nil || standby.Index > c.Successor.Index || !isClients(command) || state.RemovesStandby(command) {
+		return nil
+	}
+	return model.Refuse(model.NoMajority, "the standby %s has been promoted, so the cluster goes on in %s; to use this one as a second cluster, run `keelson standby remove %[1]s`", standby.Name, standby.Location)
+}

@@ -2,6 +2,7 @@ package voter_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,4 +61,20 @@ func TestCommitsArePlainAgainAfterAPromotionThatWasBrokenOff(t *testing.T) {
 	s.Run(2*time.Minute + 5*time.Second)
 	denyArchive(true, s.Nodes...)
 	s.Commit(s.Leader()).Succeeds(promptly)
+}
+
+func TestAClusterWhoseStandbyHasBeenPromotedTakesNoWriteUntilThatIsRemoved(t *testing.T) {
+	s, leader, _ := start(t, sim.Config{Writers: 3, Readers: 1})
+	s.Send(leader, s.NewStandby()).Succeeds(time.Second)
+	s.ReportPromotion()
+	s.Run(2 * time.Second)
+	for _, n := range s.Nodes {
+		if err := s.Commit(n).Wait().Err; !strings.Contains(fmt.Sprint(err), "has been promoted") {
+			t.Errorf("%s answers a commit with %v", n.Name, err)
+		}
+	}
+	s.Send(leader, s.NewRemovalOfStandby()).Succeeds(time.Second)
+	s.Commit(leader).Succeeds(promptly)
+	s.Send(leader, s.NewStandby()).Succeeds(time.Second)
+	s.Commit(leader).Succeeds(promptly)
 }

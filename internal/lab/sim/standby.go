@@ -156,6 +156,12 @@ func (c *Cluster) AnnounceMove() {
 	must(0, discovery.AnnounceMove(context.Background(), c.store, discovery.Cluster{ID: members.Cluster, Epoch: members.Epoch}))
 }
 
+// ReportPromotion does what a mirror does once it reaches the bucket again, after a promotion that could not.
+func (c *Cluster) ReportPromotion() {
+	successor := discovery.Successor{Cluster: c.View().Roster().Cluster, Location: standbyPlace.Location.String(), Index: c.View().Position().Index}
+	must(0, successor.Write(context.Background(), c.store))
+}
+
 func (r *region) isAdded() bool {
 	view := r.View()
 	return view != nil && len(view.Jobs().Standbys()) > 0 && view.Jobs().Standbys()[0].Index <= r.Archived().Last.Index

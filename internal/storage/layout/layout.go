@@ -15,6 +15,7 @@
 //	_keelson/copies/FILE                 where the bytes of an adopted file are now; see package bucket
 //	_keelson/originals/FILE              the bytes of an adopted file that a mirror has carried here; see package bucket
 //	_keelson/standbys/NAME               how far the mirror of a standby has come
+//	_keelson/standbys/.promoted          the standby that was promoted while this bucket was out of reach
 //	_keelson/seals/DIGEST                the checksums of an adopted file; see model.Companion
 //	_keelson/probe/...                   scratch objects of the check of the store
 package layout
@@ -43,6 +44,8 @@ const (
 	LogPrefix = model.OwnPrefix + "log/"
 	// MoveKey holds a promotion's announcement. Only those who may fence the archive may write it.
 	MoveKey = LogPrefix + "move"
+	// SuccessorKey is written by a mirror. No standby's name begins with a dot.
+	SuccessorKey = model.OwnPrefix + "standbys/.promoted"
 	// ProbePrefix holds the scratch objects of the check of the store.
 	ProbePrefix = model.OwnPrefix + "probe/"
 )

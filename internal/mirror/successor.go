@@ -1,0 +1,71 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/recovery/past"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+)
+
+// A promotion that cannot reach the old bucket leaves a cluster that may still run, and whose writes are lost to the new one. Only the
+// mirror runs on with a right to both buckets. So it stays until it has told that cluster, whose writers then refuse writes.
+//
+// That is no fence: an operator can end it, so a mirror's keys stop no cluster for good.
+
+const (
+	// promotionPatience is how long a mirror waits for a promotion that has begun to finish.
+	promotionPatience = time.Minute
+	// tellPause is the time between two tries.
+	tellPause = 250 * time.Millisecond
+)
+
+// tellOfPromotion returns once the old cluster has been told of one, or needs no telling.
+func (c Config) tellOfPromotion(ctx context.Context) {
+	var said notice
+	for began := c.Runtime.Now(); ; {
+		successor, isUnderWay, err := c.findSuccessor(ctx)
+		if successor != (discovery.Successor{}) {
+			said.warn(ctx, c.Logger, "the standby has been promoted without the rest, so the mirror ends once it has told the old cluster to take no more writes")
+			if err = c.tell(ctx, successor); err == nil {
+				return
+			}
+		} else if err == nil && !isUnderWay || c.Runtime.Now().Sub(began) >= promotionPatience {
+			return
+		}
+		if c.Runtime.Sleep(ctx, tellPause) != nil {
+			return
+		}
+	}
+}
+
+// findSuccessor returns the zero value unless the standby has taken the cluster's place with a loss.
+func (c Config) findSuccessor(ctx context.Context) (_ discovery.Successor, isUnderWay bool, _ error) {
+	claim, err := discovery.ReadClaim(ctx, c.Standby)
+	if errors.Is(err, bucket.ErrNotFound) {
+		err = nil
+	}
+	if err != nil || claim.ID == "" || claim.IsStandby() {
+		return discovery.Successor{}, claim.Standby.Promoting, err
+	}
+	report, err := past.Bucket{Runtime: c.Runtime, Store: c.Standby.Store, Place: c.Standby.Place}.ReadReport(ctx, claim.Epoch)
+	if report == nil || report.Lossless || report.MovedFrom != c.Primary.location() {
+		return discovery.Successor{}, false, err
+	}
+	return discovery.Successor{Cluster: claim.ID, Location: c.Standby.location(), Index: report.Source.Index}, false, nil
+}
+
+// tell leaves a bucket alone that no longer holds the cluster.
+func (c Config) tell(ctx context.Context, successor discovery.Successor) error {
+	ctx, cancel := c.Runtime.WithTimeout(ctx, 3*reachPatience)
+	defer cancel()
+	switch claim, err := discovery.ReadClaim(ctx, c.Primary); {
+	case errors.Is(err, bucket.ErrNotFound):
+		return nil
+	case err != nil || claim.ID != successor.Cluster || claim.IsStandby():
+		return err
+	}
+	return successor.Write(ctx, c.Primary)
+}

@@ -1,0 +1,21 @@
+# The old cluster went on confirming writes after a promotion
+
+**Found** by reading the promotion's own warning against the promise that no confirmed write is lost.
+
+**How it showed.** After `promote --lose-the-rest`, a cluster that had only been cut off confirmed writes that the new one never got, even once it could be reached again.
+
+**Cause.** The promotion had ended by then, and so had the mirror. Nothing else has a right to both buckets.
+
+**Fix.** The mirror stays until it has left word in the old bucket, under the prefix that it may write already. Each old writer looks there once a second while a standby is listed, and then refuses changes and orders. `keelson standby remove` ends that, as the runbook for the old side always advised.
+
+| What lost | Why |
+|---|---|
+| To let the mirror put the stopper | Its keys could then end a cluster for good. |
+| To let the old writers look at the standby | The first region's keys must not reach it. |
+| To keep the promotion running | It is a command on an operator's terminal, and the wait may be days. |
+
+**Cost.** One request a second from each writer beside a standby. After such a promotion the mirror no longer ends by itself while the old bucket is away. A mirror's keys can stop writes until an operator removes the standby.
+
+**Limit.** While the two sides are cut off, nothing can tell the old one.
+
+**Test.** `TestAnOldClusterStopsOnceItCanBeReachedAfterAPromotionWithALoss`, `TestAClusterWhoseStandbyHasBeenPromotedTakesNoWriteUntilThatIsRemoved`.
