@@ -124,8 +124,7 @@ func (c *Core) heedingStandby(op *peerpb.Op, done requests.Done) requests.Done {
 		return done
 	}
 	return func(at model.Position, err error) {
-		knowsOfMove := c.leading != nil && c.leading.moveAnnounced != nil && *c.leading.moveAnnounced // Below level 8 no state shows it.
-		if view := c.Replica.View(); knowsOfMove || view != nil && view.WaitsForPromotion(op.GetCommand()) {
+		if view := c.Replica.View(); c.knowsOfMove() || view != nil && view.WaitsForPromotion(op.GetCommand()) {
 			c.onceArchived(done)(at, err)
 		} else {
 			done(at, err)
@@ -142,14 +141,15 @@ func (c *Core) NoteMove(isAnnounced bool) {
 
 // moveAnnounced returns what the next tick is to say. A leader that has yet to look in the bucket repeats the last one's word.
 func (c *Core) moveAnnounced() bool {
-	view, seen := c.Replica.View(), c.leading.moveAnnounced
-	if seen == nil {
-		return view.MoveAnnounced()
+	if seen := c.leading.moveAnnounced; seen != nil {
+		return *seen
 	}
-	if *seen && !view.MoveAnnounced() {
-		c.archive.Hurry(c.last.Index + 1) // The promotion waits for that tick.
-	}
-	return *seen
+	return c.Replica.View().MoveAnnounced()
+}
+
+// knowsOfMove reports whether this writer leads, and has read an announcement. Below level 8 no state shows that.
+func (c *Core) knowsOfMove() bool {
+	return c.leading != nil && c.leading.moveAnnounced != nil && *c.leading.moveAnnounced
 }
 
 // AwaitArchived answers once an entry that this writer has applied is in the archive.
@@ -168,6 +168,9 @@ func (c *Core) NeedsCheckpoint() bool { return c.archive.needsCheckpoint }
 func (c *Core) keepArchive() {
 	a := &c.archive
 	a.schedule.Enter(c.term())
+	if c.knowsOfMove() { // The promotion waits for a tick, and a gap in the chain would have it load the state again.
+		a.Hurry(c.applied.Index)
+	}
 	c.outbid()
 	end := a.End()
 	if c.roster.Level < level.Five || c.Epoch.Standing() == epoch.Ended || c.applied.Index <= end.Last.Index || !a.schedule.Due(c.awake, a.Urgency(), c.archiveTurn()) {
