@@ -1,6 +1,8 @@
 package tables
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
@@ -29,6 +31,13 @@ func (s *State) MendOpenOrders(env jobs.Env) {
 			s.noteHadRows(erasure.Table)
 		}
 	}
+	for erasure := range s.Erased() {
+		dropped[erasure.Table] = dropped[erasure.Table] || erasure.Record.GetDrop()
+		if !dropped[erasure.Table] && len(erasure.Parts) > 0 && erasure.Parts[0].Files > 0 {
+			s.noteHadRows(erasure.Table)
+		}
+	}
+	s.markHeirs()
 	for _, record := range s.revocables {
 		r := s.Table(record.Into).Rollup
 		if r == nil || !hasMore(record.Policy.GetDetails(), r.Details) {
@@ -37,6 +46,34 @@ func (s *State) MendOpenOrders(env jobs.Env) {
 		if made := filed(env.Catalog, r.Into, model.AllTime()); made != spans.Nowhere { // Any window may have landed since.
 			for open := range r.windows.Frozen().Gaps(r.align(made), r.Window) {
 				s.windowsOf(r).Thin(open, record.Index)
+			}
+		}
+	}
+}
+
+// markHeirs notes the pattern of each retention that a table has inherited since an order that can still be undone. Such a
+// retention is as old as the table's first write, and so has the index of no order.
+func (s *State) markHeirs() {
+	if len(s.revocables) == 0 {
+		return
+	}
+	ordered := map[uint64]bool{}
+	for order := range s.Orders() {
+		ordered[order.Index] = true
+	}
+	for _, t := range s.SortedTables() {
+		if t.Retention.GetIndex() < s.revocables[0].Index || ordered[t.Retention.Index] {
+			continue
+		}
+		root := s.Root(t.Name)
+		pattern := s.longestPattern(root)
+		if pattern == nil {
+			continue
+		}
+		for _, from := range append([]string{pattern.Name}, s.RollupsAbove(pattern.Name)...) {
+			if (Heir{root, pattern.Name}).rename(from) == t.Name {
+				own := proto.CloneOf(t.Retention)
+				own.InheritedFrom, s.edit(t.Name).Retention = from, own
 			}
 		}
 	}

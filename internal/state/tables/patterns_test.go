@@ -1,11 +1,14 @@
 package tables_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -160,6 +163,17 @@ func TestNoPatternTakesATableThatHasBeenEmptied(t *testing.T) {
 	}
 }
 
+func TestNoPatternTakesATableThatADeleteEmptiedBeforeTheRaise(t *testing.T) {
+	p := plannerAt(t, level.Seven)
+	p.add("solar", p.minuteAgo(day))
+	p.must(p.setMarked("s*", keeping(time.Hour)))
+	p.must(p.delete("solar", model.AllTime()))
+	p.purge("solar")
+	p.Upgrade()
+	p.add("solar", p.minuteAgo(0))
+	p.equal("once it is loaded again", p.chainOf("solar"), "solar")
+}
+
 // slippedPattern returns a planner with an undo window, and a table whose pattern's short retention has passed its rows.
 func slippedPattern(t *testing.T, earlier time.Duration) (p *planner, slip uint64, rows model.Span) {
 	p = withUndoWindow(t)
@@ -199,6 +213,33 @@ func TestTheUndoOfAPatternsRetentionReachesItsHeirs(t *testing.T) {
 		p.equal("the heir", p.chainOf("solar"), want)
 		p.equal("its rows are veiled", p.jobs().Table("solar").Veils(rows), earlier == time.Second)
 	}
+}
+
+func TestTheUndoOfAPatternsRetentionReachesAnHeirFromBeforeTheRaise(t *testing.T) {
+	p := plannerAt(t, level.Seven)
+	p.UndoWindow = time.Hour
+	p.Pass(time.Second)
+	p.must(p.setMarked("s*", keeping(day)))
+	slip := p.mistake(setting("s*", keeping(time.Minute)))
+	p.add("solar", p.minuteAgo(0))
+	p.add("short", p.minuteAgo(0))
+	p.must(p.setMarked("short", keeping(2*time.Minute)))
+	p.Upgrade()
+	p.must(p.undo(slip))
+	p.equal("the heir, and a table with its own retention", []string{p.chainOf("solar"), p.chainOf("short")}, []string{"solar keeps 24h0m0s", "short keeps 2m0s"})
+}
+
+// The patterns are not whole between two orders, and no later one reaches a table that has begun.
+func TestATableThatBeginsBetweenTwoOrdersGetsAllOfItsPattern(t *testing.T) {
+	p := withUndoWindow(t)
+	p.must(p.setMarked("s*", keeping(day)))
+	p.add("solar", p.minuteAgo(0))
+	p.must(p.setMarked("s*", rollingInto("s*_1h", time.Hour)))
+	var wrong error
+	if len(p.jobs().Table("solar").Targets) == 0 {
+		wrong = errors.New("it has the retention without the rollup")
+	}
+	known.Bug(t, wrong, "without the rollup")
 }
 
 func editing(edits ...*logpb.Order) *logpb.Order {
