@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery/past"
@@ -190,7 +191,7 @@ func (r *Restore) findDoubts(ctx context.Context) {
 	slices.SortStableFunc(r.Doubted, func(a, b past.Range) int { return cmp.Compare(a.Table, b.Table) })
 }
 
-// openToOriginal returns, for each raw table of a copy that is rolled up, the times up to the present for which the original may have
+// openToOriginal returns, for each raw table of a copy that is rolled up, the times for which the original may have
 // taken points. It may have gone on after the copy's end, and a late point leaves no trace here. DoubtsNew covers the other tables.
 func (r *Restore) openToOriginal(present int64) (ranges []past.Range) {
 	if !r.Copy {
@@ -205,10 +206,22 @@ func (r *Restore) openToOriginal(present int64) (ranges []past.Range) {
 	for _, table := range source.Jobs().SortedTables() {
 		if table.Rollup == nil && (len(table.Targets) > 0 || mayGetRollupBack[table.Name]) {
 			cutoff := source.Jobs().Policy(table.Name, source, jobs.Clock(source.Clock())).Cutoff
-			ranges = append(ranges, past.RangeOf(table.Name, model.Span{Min: min(cutoff, present), Max: present}))
+			ranges = append(ranges, past.RangeOf(table.Name, model.Span{Min: min(cutoff, present), Max: spans.Plus(present, r.forecastReach(table.Name))}))
 		}
 	}
 	return ranges
+}
+
+// forecastReach returns how far beyond the present a table may have lost points, going by those that it has ahead of the source's clock.
+// The last forecast may have been about to be replaced, so a lost one reaches further, by no more than its own length.
+func (r *Restore) forecastReach(table string) (reach int64) {
+	const leastLead, mostLead = int64(time.Minute), int64(366 * 24 * time.Hour) // Less is a sender's clock, and more a stray point.
+	ended := r.Source.Time.UnixNano()
+	for file := range r.past.source.Files(model.Selection{Table: table, Span: model.Span{Min: spans.Plus(ended, leastLead), Max: model.AllTime().Max}}) {
+		written := min(ended, file.ID.Timestamp().UnixNano())
+		reach = max(reach, 2*min(spans.Plus(file.Span.Max, -written), mostLead))
+	}
+	return reach
 }
 
 // missedBySlowClock returns, for each raw table, the time between the restore's and the bucket's. The epoch doubts only

@@ -3,11 +3,13 @@ package restore_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery/restore"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -130,6 +132,20 @@ func TestAPromotionAtLevel7CondemnsTheCarriedOriginalsThatNoFileNeeds(t *testing
 		t.Error("a pass counts while the erased original is there")
 	}
 	r.collects(t, erased)
+}
+
+func TestAPromotionDoubtsTheWindowOfALostForecast(t *testing.T) {
+	r := newRuin(t)
+	r.setRollup(t, "hours")
+	ahead := func(hours int64) model.Span { return spans.Window(r.Now.UnixNano()+hours*hour, hour) }
+	known, lost, beyond := ahead(24), ahead(30), ahead(60)
+	r.save(t, at(known.Min))
+	r.checkpoint(t)
+	r = r.promoteAs(t, false)
+	r.Pass(100 * time.Hour)
+	if r.isWhole("hours", lost) || !r.isWhole("hours", beyond) {
+		t.Errorf("the hour of the next forecast is whole: %v, and one far beyond it: %v", r.isWhole("hours", lost), r.isWhole("hours", beyond))
+	}
 }
 
 func TestTheVouchOfAPromotionEndsNoOlderDoubt(t *testing.T) {

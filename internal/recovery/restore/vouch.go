@@ -44,10 +44,8 @@ func (r *Restore) givenUp() (ranges []past.Range) {
 		for _, rows := range byTable[t.Name] {
 			doubted.Add(past.SpanOf(rows.From, rows.To))
 		}
-		if r.Copy { // Its doubt covers the whole past, in which other losses may lie.
-			for older := range work.OwnDoubts(t.Name) {
-				doubted.Cut(older)
-			}
+		for older := range work.OwnDoubts(t.Name) { // Other losses, and deleted points that a window still counts, may lie within.
+			doubted.Cut(older)
 		}
 		for span := range doubted.Spans(model.AllTime()) {
 			ranges = append(ranges, past.RangeOf(t.Name, span))

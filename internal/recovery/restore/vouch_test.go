@@ -55,6 +55,27 @@ func TestTheAdvisedVouchEndsNoOtherDoubtOfAFrozenWindow(t *testing.T) {
 	}
 }
 
+func TestTheVouchOfARestoreThatGoesBackEndsNoOlderDoubt(t *testing.T) {
+	r := newRuin(t)
+	r.save(t, at(1))
+	r.save(t, at(hour))
+	r.rollUp(t, "hours", firstHour)
+	r.land(t, "hours", secondHour)
+	r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_LeftBehind{LeftBehind: &logpb.Span{MinTime: 5, MaxTime: 5}}})
+	r.checkpoint(t)
+	backup := r.backUp(t)
+	r.save(t, at(-hour))
+	r.save(t, at(hour+1))
+	plan := must(r.plan(t, from(backup)))
+	r = r.apply(t, plan, restore.Options{})
+	for _, rows := range plan.InDoubt() {
+		r.order(t, &logpb.Order{Table: rows.Table, Action: &logpb.Order_Vouch{Vouch: &logpb.Span{MinTime: rows.From.UnixNano(), MaxTime: rows.To.UnixNano()}}})
+	}
+	if r.isWhole("hours", firstHour) || !r.isWhole("hours", secondHour) {
+		t.Errorf("the first hour lacks points for good, and it advises %v", plan.InDoubt())
+	}
+}
+
 func TestTheAdvisedVouchTakesInAWindowThatARollupsRetentionFreezes(t *testing.T) {
 	r, _ := withAnHour(t)
 	r.order(t, &logpb.Order{Table: "hours", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Rollup, Into: "days", Window: 24 * hour}}})

@@ -1,9 +1,11 @@
 package tables_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
@@ -45,4 +47,17 @@ func TestABackupHoldsUpOnlyTheErasuresOfTablesThatItMayKeep(t *testing.T) {
 		p.fillAndEmpty(table)
 		p.equal("the holds over "+table, p.holdsOverLastDelete(), want)
 	}
+}
+
+func TestABackupHoldsUpTheErasureOfATableThatAClientEmptiedBeforeItsHold(t *testing.T) {
+	p := newPlanner(t)
+	hold := p.beginBackup()
+	p.Commit(nil, []model.File{p.add("between", p.minuteAgo(time.Hour))})
+	hold()
+	p.fillAndEmpty("between")
+	var wrong error
+	if p.holdsOverLastDelete() == 0 {
+		wrong = errors.New("the delete waits for no backup")
+	}
+	known.Bug(t, wrong, "waits for no backup")
 }
