@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -37,12 +37,16 @@ func TestNoDeleteIsErasedWhileAStandbyKeepsOldVersions(t *testing.T) {
 	key := "standby/" + c.files("wind")[0].Key
 
 	c.keelson("delete", "wind", "--tag", "turbine=t2", "--from", "2026-01-01", "--to", "2026-01-02", "--erase", "--yes")
-	c.eventually("it is erased", func(context.Context) error { return c.try("job", "deletes").is(0, " erased ") })
-	deleted, _, err := buckettest.Open(t, versioned).OldestDeletion(c.ctx(), key, "")
-	c.check(err)
-	var wrong error
-	if !deleted.IsZero() {
-		wrong = fmt.Errorf("the delete is erased, and %s has an old version", key)
+	c.eventually("it waits for the standby's old version", func(context.Context) error {
+		deleted, _, err := buckettest.Open(t, versioned).OldestDeletion(c.ctx(), key, "")
+		if err == nil && deleted.IsZero() {
+			err = fmt.Errorf("%s has no old version yet", key)
+		}
+		return err
+	})
+	for range 5 { // The mirror reports once a second.
+		time.Sleep(time.Second)
+		c.try("job", "deletes").expect(t, 0, " removed ")
 	}
-	known.Bug(t, wrong, "has an old version")
+	c.eventually("it says why", func(context.Context) error { return c.try("job", "deletes").is(0, "expire its old versions") })
 }

@@ -74,5 +74,5 @@ func openSide(ctx context.Context, cfg bucket.Config, callLimit time.Duration) (
 		return mirror.Side{}, err
 	}
 	queued := transfer.New(machine.System(), store, bucket.Connections()).As(transfer.Archive).WhileMoving(callLimit)
-	return mirror.Side{Store: queued, Place: store.Place()}, nil
+	return mirror.Side{Store: queued, Place: store.Place(), Versions: store}, nil
 }

@@ -16,6 +16,8 @@ type twoPages struct{ deletedAt atomic.Int64 }
 
 func (*twoPages) KeepsVersions() bool { return true }
 
+func (*twoPages) TakesLateUploads(context.Context) bool { return false }
+
 func (p *twoPages) OldestDeletion(_ context.Context, _, after string) (time.Time, string, error) {
 	if after == "" {
 		return time.Time{}, "second", nil

@@ -81,8 +81,14 @@ func (c *copier) copyAll(ctx context.Context, files iter.Seq[model.File], ended 
 }
 
 func (c *copier) copy(ctx context.Context, file model.File) error {
+	began := c.Runtime.Wall()
 	object, err := c.read(ctx, file)
 	defer object.discard()
+	// A mirror that was held up may hold rows that have since been erased, and that another has swept from the standby. So the
+	// object must still be there, and the write's signature expires soon after that.
+	if object.Since = c.Runtime.Now(); err == nil && object.Size() > 0 && c.Runtime.Wall().Sub(began) > promptCopy {
+		_, err = c.Primary.GetRange(ctx, file.Key, 0, 1)
+	}
 	if isLack(err) {
 		return err
 	}

@@ -72,6 +72,8 @@ func isLasting(err error) bool {
 type Side struct {
 	bucket.Store
 	Place bucket.Place
+	// Versions is nil for a store that keeps none.
+	Versions bucket.Versions
 }
 
 // location is the name by which a cluster knows the place.

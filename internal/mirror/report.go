@@ -117,6 +117,7 @@ func (r *reporter) send(ctx context.Context, trouble error) error {
 	listed := r.listingIn(seen)
 	report := discovery.StandbyReport{Cluster: clusterOf(seen), Added: listed.Index, Note: r.copier.progress()}
 	report.Endpoint, report.PrimaryEndpoint = r.Standby.Place.Endpoint, r.Primary.Place.Endpoint
+	report.KeepsVersions = r.Standby.keepsVersions()
 	if r.vouched != nil {
 		report.Index, report.Wall = r.vouched.view.Position().Index, r.vouched.view.Clock().Wall
 	}

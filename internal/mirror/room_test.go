@@ -3,6 +3,7 @@ package mirror_test
 import (
 	"bytes"
 	"context"
+	"io"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -119,4 +120,29 @@ func TestAMirrorHoldsOnlyAPartOfALargeObjectAtOnce(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAMirrorThatWasHeldUpStoresNoObjectThatHasSinceBeenDeleted(t *testing.T) {
+	atSite(t, func(s *site) {
+		file := s.save(rows)
+		cfg := between(s.from, watching(s.to, func(r bucket.Request) error {
+			if r.Op == bucket.Create && r.Key == file.Key {
+				t.Error("it stores the object")
+			}
+			return nil
+		}))
+		cfg.Format = pausing{pause: func() { time.Sleep(time.Hour); s.lose(s.from, file.Key) }}
+		_, _ = mirror.Once(s.t.Context(), cfg) // It lacks that file.
+	})
+}
+
+// pausing stands still between a read and its write.
+type pausing struct {
+	picky
+	pause func()
+}
+
+func (p pausing) Check(model.File, *io.SectionReader) error {
+	p.pause()
+	return nil
 }

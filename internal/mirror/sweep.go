@@ -57,16 +57,20 @@ func sweptAt(view *state.View) swept {
 
 func (m *mirror) keepSweeping(ctx context.Context) {
 	var due, soonest time.Time
+	var last *swept
+	var versions versionWait
 	for m.Runtime.Sleep(ctx, sweepPoll) == nil {
+		m.awaitVersions(ctx, &versions)
 		held, began := m.held.Load(), m.Runtime.Now()
 		if held == nil || !held.own || held.view.Jobs().Sweep().Held || began.Before(soonest) {
 			continue
 		}
 		view := held.view
 		done := sweptAt(view)
-		if last := m.erased.Load(); began.Before(due) && !finishesErasure(view, last, done) {
+		finishes := finishesErasure(view, last, done)
+		if began.Before(due) && !finishes {
 			if last.settled != done.settled && m.renewRecords(ctx, view) == nil {
-				m.erased.Store(&swept{last.epoch, last.StandbySweep, done.settled})
+				last = &swept{last.epoch, last.StandbySweep, done.settled}
 			}
 			continue
 		}
@@ -79,7 +83,11 @@ func (m *mirror) keepSweeping(ctx context.Context) {
 			continue
 		}
 		m.sweeping.warn(ctx, m.Logger, left.describe())
-		m.erased.Store(&done)
+		if last = &done; !m.Standby.keepsVersions() {
+			m.erased.Store(&done)
+		} else if finishes {
+			versions.add(done, m.Standby.Time())
+		}
 		due = now.Add(max(view.Settings().Horizon/2, time.Duration(listed)*sweepPace))
 	}
 }

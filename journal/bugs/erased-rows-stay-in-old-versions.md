@@ -20,6 +20,6 @@ Until a delete is settled, a node that has seen a version id does not call it er
 
 **A twin.** The tester of this fix (a model) found that an adopted original from before versioning was turned on lies outside those prefixes. The pass now also asks for the key of each deleted original that had no version id, and a delete is settled only once its kept originals are gone (`TestAPassThroughTheVersionsAsksForOriginalsThatHadNone`). The case still failed after that, since SeaweedFS lists such a version as the latest beneath its marker (`TestAnObjectFromBeforeVersioningIsFoundBeneathItsMarker`).
 
-**Left.** A standby's own old versions are not looked at. `TestNoDeleteIsErasedWhileAStandbyKeepsOldVersions` is expected to fail.
+**Another twin.** A standby's own old versions were not looked at. The mirror now reports a pass of its sweep only once the versions that were old at its end have expired. It keeps that time in memory, so a restart begins the wait again. A move also has each delete settled again in the new bucket (`TestNoDeleteIsErasedWhileAStandbyKeepsOldVersions`, `TestAPassIsReportedOnceTheVersionsThatWereOldAtItsEndHaveExpired`).
 
 **Tests.** `TestADeleteWaitsForTheVersionsThatWereOldWhenItsObjectsWent`, `TestNoDeleteIsErasedWhileOldVersionsMayHoldItsRows`, and on SeaweedFS `TestAnOldVersionIsFoundBehindAPageOfCurrentOnes`.

@@ -54,6 +54,8 @@ type StandbyReport struct {
 	Index uint64 `json:"index,string"`
 	Wall  int64  `json:"wall,string"`
 	StandbySweep
+	// KeepsVersions is set if its sweep counts only once old versions have expired.
+	KeepsVersions bool `json:"keepsVersions,omitempty"`
 	// Note says what the mirror is busy with, or what holds it up.
 	Note string `json:"note,omitempty"`
 	// These are the endpoints by which the mirror reaches the standby, and the cluster's bucket.

@@ -54,6 +54,7 @@ func (s Maintenance) ListDeletes(ctx context.Context, req *connect.Request[api.L
 	nameOrderers(view, res.Deletes)
 	s.monitor.AwaitStandbys(view, res.Deletes, listed)
 	health.AwaitVersions(res.Deletes, listed, s.versions != nil && s.versions.KeepsVersions())
+	health.AwaitLateUploads(res.Deletes, func() bool { return s.versions != nil && s.versions.TakesLateUploads(ctx) })
 	slices.SortFunc(res.Deletes, func(a, b *api.Deletion) int { return cmp.Compare(a.Index, b.Index) })
 	return connect.NewResponse(res), nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -23,6 +24,8 @@ import (
 const (
 	// maxStandbyLag is well past the restart of a mirror, and the leap after a short outage.
 	maxStandbyLag = time.Minute
+	// mostUnticked is longer than slow disks keep a tick, and keeps a bucket whose clock is ahead from raising an alarm.
+	mostUnticked = maxStandbyLag / 2
 	// reportPatience bounds what a bucket that is down adds to a status.
 	reportPatience = time.Second
 	// reportLifetime bounds what one node can cost the bucket, however often it is asked.
@@ -80,14 +83,24 @@ func (n *standbyNews) read(standbys []*logpb.Standby) {
 func (m *Monitor) Standbys(view *state.View) (all []*api.Standby) {
 	reports := m.standbys.of(view)
 	latest, read := m.node.Replica().Read(time.Now()) // A time from before that wait would understate the lag.
+	var bucketTime time.Time
+	if m.standbys.store != nil {
+		bucketTime = m.standbys.store.Time()
+	}
 	for i, report := range reports {
 		standby := standbyOf(view, view.Jobs().Standbys()[i], report)
 		if latest != nil {
-			standby.Lag = lagBehind(latest, read, m.node.Wall(), view.Jobs().Standbys()[i], report)
+			standby.Lag = lagBehind(latest, read, latestOf(m.node.Wall(), bucketTime, latest), view.Jobs().Standbys()[i], report)
 		}
 		all = append(all, standby)
 	}
 	return all
+}
+
+// latestOf lets the bucket's clock stand in for a node's that is behind.
+func latestOf(own, bucket time.Time, view *state.View) time.Time {
+	bucket = slices.MinFunc([]time.Time{bucket, time.Unix(0, view.Clock().Wall).Add(mostUnticked)}, time.Time.Compare)
+	return slices.MaxFunc([]time.Time{own, bucket}, time.Time.Compare)
 }
 
 // lagBehind goes by the cluster's clock, so a mirror that has died shows as lag. That clock stands still between two ticks, and
@@ -97,7 +110,7 @@ func lagBehind(view *state.View, read model.Read, now time.Time, listed *logpb.S
 	if read.Staleness == model.UnknownStaleness {
 		return nil
 	}
-	since := listed.At
+	since := listed.GetAt()
 	if report.Index != 0 {
 		since = report.Wall
 	}
@@ -125,6 +138,9 @@ func (m *Monitor) AwaitStandbys(view *state.View, deletions []*api.Deletion, era
 		for j, d := range deletions {
 			if d.State == "erased" && (report.Epoch != view.Roster().Epoch || !report.HasErased(erasures[j].Finished)) {
 				d.State, d.WaitsFor = "removed", fmt.Sprintf("the mirror's sweep of the standby %s, at %s", standby.Name, standby.Location)
+				if report.KeepsVersions {
+					d.WaitsFor += ", and that bucket to expire its old versions. That takes a lifecycle rule, and s3:ListBucketVersions for the mirror to see it"
+				}
 			}
 		}
 	}

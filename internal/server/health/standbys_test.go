@@ -8,6 +8,9 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/state/statetest"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 func TestAStandbyIsAProblemFromAMinuteBehind(t *testing.T) {
@@ -23,6 +26,27 @@ func TestAStandbyIsAProblemFromAMinuteBehind(t *testing.T) {
 		found.inStandbys(&api.GetStatusResponse{Standbys: []*api.Standby{c.standby}})
 		if (len(found) > 0) != (c.want != "") || len(found) > 0 && !strings.Contains(found[0].Message, c.want) {
 			t.Errorf("%v gives %v", c.standby, found)
+		}
+	}
+}
+
+func TestNoDeleteIsErasedOnAStoreWhoseSignaturesLast(t *testing.T) {
+	for takesLate, want := range map[bool]string{false: "erased", true: "removed"} {
+		deletions := []*api.Deletion{{State: "pending"}, {State: "erased"}}
+		if AwaitLateUploads(deletions, func() bool { return takesLate }); deletions[0].State != "pending" || deletions[1].State != want {
+			t.Errorf("if it takes late uploads (%v), they are %v", takesLate, deletions)
+		}
+	}
+}
+
+func TestANodeWhoseClockIsBehindUnderstatesNoLagOnSlowDisks(t *testing.T) {
+	view := statetest.New(t).State.View()
+	ticked := time.Unix(0, view.Clock().Wall)
+	report := discovery.StandbyReport{Index: 9, Wall: view.Clock().Wall}
+	for passed, want := range map[time.Duration]time.Duration{8 * time.Second: 8 * time.Second, time.Hour: mostUnticked} {
+		now := latestOf(ticked.Add(-time.Minute), ticked.Add(passed), view)
+		if lag := lagBehind(view, model.Read{}, now, nil, report).AsDuration(); lag != want {
+			t.Errorf("%v after the last tick by the bucket's clock, the lag is %v", passed, lag)
 		}
 	}
 }

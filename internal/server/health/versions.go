@@ -20,3 +20,17 @@ func AwaitVersions(deletions []*api.Deletion, erasures []*logpb.Erasure, keepsVe
 		}
 	}
 }
+
+// AwaitLateUploads keeps deletes from being called erased on a store whose signatures do not expire, since no time then shows that
+// the last upload with their rows has landed. It asks only if one would be.
+func AwaitLateUploads(deletions []*api.Deletion, takesLateUploads func() bool) {
+	for _, d := range deletions {
+		if d.State != "erased" {
+			continue
+		}
+		if !takesLateUploads() {
+			return
+		}
+		d.State, d.WaitsFor = "removed", "a store that refuses expired signatures. Its objects are gone, but an upload with its rows that was held up could still land on this one. The sweep would then delete that"
+	}
+}

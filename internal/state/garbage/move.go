@@ -20,8 +20,11 @@ func (s *State) ForgetPasses() {
 	s.sweep.Passes = nil
 }
 
-// NoteMove records that the state goes on in another bucket.
-func (s *State) NoteMove(move *logpb.Move) { s.move = move }
+// NoteMove records that the state goes on in another bucket. That may keep old versions of what the last one did not.
+func (s *State) NoteMove(move *logpb.Move) {
+	s.move = move
+	s.amendErased(func(e *logpb.Erasure) bool { return e.Settled }, func(e *logpb.Erasure) { e.Settled, e.VersionsUntil = false, 0 })
+}
 
 // Move returns the last one, or nil. The caller must not change it.
 func (v *Bin) Move() *logpb.Move { return v.move }

@@ -11,10 +11,12 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 )
 
-// Versions shows what a store with versioning keeps of the objects that have been deleted.
+// Versions shows what a store may keep of the objects that have been deleted, or take again.
 type Versions interface {
 	// KeepsVersions reports whether the store has given a version id. It sends nothing.
 	KeepsVersions() bool
+	// TakesLateUploads reports whether it accepts a signature that has expired.
+	TakesLateUploads(ctx context.Context) bool
 	// OldestDeletion reads one page of the versions under a prefix, behind a key. It returns the earliest time at which one of them
 	// was deleted or replaced, or zero if all are current, and the key behind which the next page lies, or "" if there is none.
 	OldestDeletion(ctx context.Context, prefix, after string) (at time.Time, next string, err error)

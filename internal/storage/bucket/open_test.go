@@ -1,7 +1,6 @@
 package bucket_test
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -9,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/s3server"
 	"github.com/tidewell-grid/keelson/internal/machine"
@@ -17,19 +15,19 @@ import (
 	"github.com/tidewell-grid/keelson/internal/storage/bucket/buckettest"
 )
 
-// A delete is called erased once the grace has outlasted the signature of each earlier upload. On this store that shows nothing.
-func TestAStoreThatPassesTheProbeRefusesAnUploadAfterTheGrace(t *testing.T) {
-	server, err := s3server.Open(s3server.Config{Dir: t.TempDir(), Credentials: testKey, Buckets: []string{"keelson"}, Manners: s3server.Manners{SignatureLife: 24 * time.Hour}})
-	wantError(t, err, nil)
-	defer server.Close()
-	front := httptest.NewServer(server)
-	defer front.Close()
-	store := buckettest.Open(t, bucket.Config{URL: "s3://keelson/p", Endpoint: front.URL, Credentials: testKey})
-	var wrong error
-	if bucket.Probe(t.Context(), machine.System(), store, "n") == nil && uploadSince(t, store, time.Now().Add(-time.Hour)) == nil {
-		wrong = errors.New("the store has passed, and takes an upload that is an hour old")
+// A delete is called erased once the grace has outlasted the signature of each earlier upload. On some stores that shows nothing.
+func TestAStoreThatTakesAnUploadAfterTheGraceIsKnown(t *testing.T) {
+	for _, life := range []time.Duration{bucket.SignatureLife, 24 * time.Hour} {
+		server, err := s3server.Open(s3server.Config{Dir: t.TempDir(), Credentials: testKey, Buckets: []string{"keelson"}, Manners: s3server.Manners{SignatureLife: life}})
+		wantError(t, err, nil)
+		defer server.Close()
+		front := httptest.NewServer(server)
+		defer front.Close()
+		store := buckettest.Open(t, bucket.Config{URL: "s3://keelson/p", Endpoint: front.URL, Credentials: testKey})
+		if takes := uploadSince(t, store, time.Now().Add(-time.Hour)) == nil; takes != (life > time.Hour) || store.TakesLateUploads(t.Context()) != takes {
+			t.Errorf("with signatures that last %v, it takes a late upload: %v, and is said to: %v", life, takes, store.TakesLateUploads(t.Context()))
+		}
 	}
-	known.Bug(t, wrong, "an hour old")
 }
 
 func TestAnUploadIsStoredInTheEndThoughEachAnswerTakesOver20Seconds(t *testing.T) {

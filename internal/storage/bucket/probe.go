@@ -184,7 +184,7 @@ func (p probe) checkExpiry(ctx context.Context) {
 	key, since := p.prefix+expiredKey+TrialSuffix, p.runtime.Now().Add(-3*SignatureLife) // This clock may be ahead by one.
 	_, err := ClientOf(p.Store).Do(ctx, Request{Op: Swap, Key: key, Body: []byte("{}"), ETag: NoETag, Since: since, flaw: oldSignature})
 	if Offered(key, err) == nil {
-		p.logger.Warn("the bucket accepts a signature that has expired, so a write's upload that is held up can put erased rows back, until the sweep finds them")
+		p.logger.Warn("the bucket accepts a signature that has expired, so a write's upload that is held up can put deleted rows back until the sweep finds them, and no delete is called erased")
 	}
 }
 

@@ -36,6 +36,8 @@ type S3 struct {
 	patiently func(*s3.Options)
 	slowUntil atomic.Int64
 	versions  *shedder
+	// takesLate is nil until TakesLateUploads knows.
+	takesLate atomic.Pointer[bool]
 }
 
 // Place returns where the store is.

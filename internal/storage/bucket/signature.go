@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -87,3 +88,20 @@ func notAhead(own, date time.Time) time.Time {
 
 // age asks both clocks, since only the wall clock counts a suspension, and only the monotonic one cannot be set back.
 func age(since, now time.Time) time.Duration { return max(now.Sub(since), now.Round(0).Sub(since)) }
+
+// TakesLateUploads reports whether the store has been seen to accept a signature that has expired. It asks by a read, which every
+// node may make, until it has had an answer.
+func (s *S3) TakesLateUploads(ctx context.Context) bool {
+	if known := s.takesLate.Load(); known != nil {
+		return *known
+	}
+	ctx, cancel := context.WithTimeout(ctx, 5*briefPatience)
+	defer cancel()
+	ctx = context.WithValue(context.WithValue(ctx, flawedKey{}, oldSignature), sinceKey{}, time.Now().Add(-3*SignatureLife))
+	_, err := s.send(ctx, Request{Op: Get, Key: probePrefix + expiredKey})
+	takes := errors.Is(err, ErrNotFound)
+	if takes || IsRefusal(err) && !errors.Is(err, ErrThrottled) {
+		s.takesLate.Store(&takes)
+	}
+	return takes
+}
