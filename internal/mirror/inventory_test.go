@@ -1,6 +1,7 @@
 package mirror_test
 
 import (
+	"errors"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/mirror"
@@ -135,6 +137,23 @@ func TestAStandbyHasAndKeepsTheBackupsOfAHistoryThatARestoreHasEnded(t *testing.
 		if s.check(s.mirrorFor(s.south().to(s.north()), 10*time.Second)); restored.report("north").Erased == 0 || !has(s.to, later) || !has(s.to, adopted) {
 			s.t.Error("the mirror has not swept, or has swept the backup's object")
 		}
+	})
+}
+
+// An earlier release left no list of the originals that only such a backup needs.
+func TestAStandbyHasTheOriginalsOfABackupThatAnEarlierReleaseWentBackPast(t *testing.T) {
+	atSite(t, func(s *site) {
+		s.save(rows)
+		monday, adopted := s.State.Position().Index, s.adopt("old/wind.parquet")
+		s.hold()
+		restored := s.restore(s.south(), restore.Request{To: monday})
+		s.lose(s.from, layout.HeldOriginalsKey(2))
+		restored.keep(s.south(), s.north())
+		var wrong error
+		if !has(s.to, adopted) {
+			wrong = errors.New("the standby lacks the original")
+		}
+		known.Bug(t, wrong, "lacks the original")
 	})
 }
 
