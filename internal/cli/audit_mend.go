@@ -56,7 +56,7 @@ func (c *mending) mend(ctx context.Context, s *session, found *api.AuditBucketRe
 }
 
 func (c *mending) mendFrom(ctx context.Context, cluster, primary string, standby *api.Standby, lost []model.File) (mended []string, err error) {
-	cfg := mirror.Config{Runtime: machine.System(), Format: engine.Format{}, Logger: slog.New(slog.DiscardHandler)}
+	cfg := mirror.Config{Runtime: machine.System(), Format: engine.Format{}, NewSpool: newSpool, Logger: slog.New(slog.DiscardHandler)}
 	cfg.Primary, err = openSide(ctx, bucket.Config{URL: primary, Endpoint: cmp.Or(c.S3Endpoint, standby.PrimaryEndpoint)}, mirrorCallLimit)
 	if err != nil {
 		return nil, err

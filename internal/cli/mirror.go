@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"runtime/debug"
 	"time"
 
@@ -33,7 +34,7 @@ func (mirrorCommand) Help() string {
 }
 
 func (c *mirrorCommand) Run(ctx context.Context, console *Console) error {
-	cfg := mirror.Config{Runtime: machine.System(), Format: engine.Format{}, Logger: c.logger(console)}
+	cfg := mirror.Config{Runtime: machine.System(), Format: engine.Format{}, NewSpool: newSpool, Logger: c.logger(console)}
 	var err error
 	cfg.Primary, err = openSide(ctx, bucket.Config{URL: c.Bucket, Endpoint: c.S3Endpoint, Profile: c.Profile}, mirrorCallLimit)
 	if err != nil {
@@ -66,6 +67,16 @@ func copyOnce(ctx context.Context, console *Console, cfg mirror.Config) error {
 	printAbsent(console.Out, copied.Absent)
 	fmt.Fprintln(console.Out, "`keelson promote` makes a cluster of it. No later delete reaches it, so it is yours to erase.")
 	return nil
+}
+
+// newSpool takes the file's name away at once, so that no row outlasts the process.
+func newSpool() (mirror.Spool, error) {
+	file, err := os.CreateTemp("", "keelson-mirror-")
+	if err != nil {
+		return nil, err
+	}
+	_ = os.Remove(file.Name()) // It serves all the same.
+	return file, nil
 }
 
 func openSide(ctx context.Context, cfg bucket.Config, callLimit time.Duration) (mirror.Side, error) {

@@ -82,7 +82,7 @@ func (c *promoteCommand) Run(ctx context.Context, console *Console) error {
 
 // open finds the old bucket by the standby's claim.
 func (c *promoteCommand) open(ctx context.Context, console *Console) (cfg mirror.Config, err error) {
-	cfg = mirror.Config{Runtime: machine.System(), Format: engine.Format{}, Ask: restore.AskOverHTTP, Logger: slog.New(slog.NewTextHandler(console.Err, nil))}
+	cfg = mirror.Config{Runtime: machine.System(), Format: engine.Format{}, NewSpool: newSpool, Ask: restore.AskOverHTTP, Logger: slog.New(slog.NewTextHandler(console.Err, nil))}
 	cfg.Standby, err = openSide(ctx, bucket.Config{URL: c.Bucket, Endpoint: c.S3Endpoint}, mirrorCallLimit)
 	if err != nil {
 		return cfg, err

@@ -3,7 +3,6 @@ package mirror
 import (
 	"bytes"
 	"io"
-	"os"
 
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
@@ -11,19 +10,25 @@ import (
 // mostInMemory is the size from which an object passes through a temporary file. Its pieces under way take no more.
 const mostInMemory = pieceWidth * pieceBytes
 
+// Spool is a temporary file, of which nothing is left once it is closed or the process has ended.
+type Spool interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+}
+
 // load is an object on its way to the standby, as the content of a write.
 type load struct {
 	bucket.Request
 	// spool is nil for one that is in memory.
-	spool *os.File
+	spool Spool
 }
 
 // newLoad makes room for an object. Where no temporary file can be made, memory may still do.
 func (c *copier) newLoad(size int64) load {
-	if size > mostInMemory {
-		spool, err := os.CreateTemp("", "keelson-mirror-")
+	if size > mostInMemory && c.NewSpool != nil {
+		spool, err := c.NewSpool()
 		if err == nil {
-			_ = os.Remove(spool.Name()) // So no row outlasts the process.
 			return load{bucket.Request{Spooled: io.NewSectionReader(spool, 0, size)}, spool}
 		}
 		c.Logger.Warn("cannot make a temporary file, so a large object is held in memory", "bytes", size, "error", err)
@@ -53,6 +58,6 @@ func (l load) compare(piece []byte, offset int64) error {
 // discard makes any request that still reads a temporary file fail.
 func (l load) discard() {
 	if l.spool != nil {
-		_ = l.spool.Close() // It has no name, so nothing is left either way.
+		_ = l.spool.Close() // Nothing is left either way.
 	}
 }

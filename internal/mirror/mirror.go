@@ -95,6 +95,8 @@ type Config struct {
 	Primary, Standby Side
 	// Format may be nil.
 	Format Format
+	// NewSpool, if set, keeps large objects out of memory.
+	NewSpool func() (Spool, error)
 	// Ask, if set, lets a promotion ask the old writers whether they run.
 	Ask    restore.Ask
 	Logger *slog.Logger

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -109,12 +110,14 @@ func TestAMirrorHoldsOnlyAPartOfALargeObjectAtOnce(t *testing.T) {
 		damaged := slices.Concat(object[:len(object)-1], []byte("?"))
 		for _, before := range [][]byte{nil, object, damaged, object[:5]} {
 			s.to = bucket.NewMemory(time.Now)
-			must(mirror.Once(s.t.Context(), between(watching(s.from, small), watching(s.to, func(r bucket.Request) error {
+			cfg := between(watching(s.from, small), watching(s.to, func(r bucket.Request) error {
 				if r.Op == bucket.Create && r.Key == file.Key && before != nil {
 					_, _ = s.to.Create(s.t.Context(), file.Key, before) // It is there if this is the second copy.
 				}
 				return small(r)
-			}))))
+			}))
+			cfg.NewSpool = func() (mirror.Spool, error) { return os.CreateTemp(t.TempDir(), "") }
+			must(mirror.Once(s.t.Context(), cfg))
 			if copied, _, err := s.to.Get(s.t.Context(), file.Key); !bytes.Equal(copied, object) {
 				s.t.Errorf("over %d bytes, the copy has %d: %v", len(before), len(copied), err)
 			}

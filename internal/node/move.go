@@ -52,7 +52,7 @@ func (w *writer) watchForSuccessor(ctx context.Context) error {
 		cancel()
 		if err == nil && successor != known {
 			known = successor
-			w.tell(func(c *voter.Core) { c.Successor = successor })
+			w.tell(func(c *voter.Core) { c.Successor = voter.Successor(successor) })
 		}
 	}
 	return nil

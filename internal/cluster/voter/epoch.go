@@ -175,6 +175,12 @@ func (c *Core) releaseDoubted() {
 	c.leading.doubted = nil
 }
 
+// Successor is a discovery.Successor.
+type Successor struct {
+	Cluster, Location string
+	Index             uint64
+}
+
 // checkNoSuccessor refuses a client's command that the promoted standby would never get. The standby's removal ends that.
 func (c *Core) checkNoSuccessor(command []byte) error {
 	if c.Successor.Cluster == "" || c.Successor.Cluster != c.roster.Cluster {

@@ -22,7 +22,7 @@ var mayCompareLevels = []string{
 	"internal/node/convert.go", "internal/node/take_back.go", "internal/node/storage.go", "internal/node/unarchived.go",
 	"internal/cluster/voter/archive.go",
 	// The source of a restore.
-	"internal/recovery/", "internal/cli/restore.go", "internal/cli/restore_report.go",
+	"internal/recovery/", "internal/cli/restore.go", "internal/cli/restore_report.go", "internal/mirror/announce.go",
 	// Where a command is made.
 	"internal/server/admin/deletes.go", "internal/server/admin/old_data.go", "internal/maintenance/copies.go", "internal/maintenance/worker.go",
 	"internal/maintenance/addition.go", "internal/server/admin/patterns.go", "internal/server/admin/policies.go",

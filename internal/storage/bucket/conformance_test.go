@@ -48,6 +48,12 @@ func TestConformanceOfMemory(t *testing.T) {
 
 func TestConformanceOfLocalServer(t *testing.T) { checkServer(t, buckettest.Local(t)) }
 
+func TestSeaweedFSTakesNoLateUpload(t *testing.T) {
+	if buckettest.Open(t, buckettest.SeaweedFS(t)).TakesLateUploads(t.Context()) {
+		t.Error("no delete would be called erased there")
+	}
+}
+
 func TestConformanceOfSeaweedFS(t *testing.T) { checkServer(t, buckettest.SeaweedFS(t)) }
 
 func checkServer(t *testing.T, cfg bucket.Config) {
