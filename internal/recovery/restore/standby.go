@@ -106,6 +106,9 @@ func (r *Restore) settleStandbys(removed []string) error {
 			return &StandbyError{standby.Name, r.Level}
 		default:
 			r.standbys = append(r.standbys, standby)
+			if r.Level < r.EndedLevel {
+				r.AddCaveat("The standby %s holds a state of level %d, on which the mirror of an earlier program sticks. Keep its mirror on this program, or empty it first.", standby.Name, r.EndedLevel)
+			}
 		}
 	}
 	return nil
