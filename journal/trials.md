@@ -140,7 +140,7 @@ In a bare majority the leader is refused nine requests in ten, and its follower 
 | **Kept:** no rollup or delete waits | 4.0 s | 6.1 s | 5 |
 | That, and a follower with a pass is a candidate though it calls itself outnumbered | 3.8 s | 5.9 s | 3 |
 
-The last was not kept, since a follower that really lacks a majority could then be handed the lead. The traces show four causes, and none is fixed.
+The last was not kept, since a follower that really lacks a majority could then be handed the lead. The traces show four causes, which [were fixed later](bugs/rollup-is-late-among-throttled-writers.md).
 
 - After a prompt handover, the new leader's own uploads and seals are refused for 5 s or more.
 - The follower's own calls fail for seconds, so it is no candidate while the leader has no bucket to lend it.

@@ -14,7 +14,7 @@
 
 So the small trials stay. They move the lead in about a second, and on a throttled store they are the only sound comparison. What went is the leader's side of each costly check. The product did not shrink: the rule and its memory took more lines than those had.
 
-A turn needs trials with no failed request. Otherwise a store that fails by chance for all would pass the lead round, and all the tests that demand no term under such a fault would have had to allow it.
+A turn needs trials with no failed request. Otherwise a store that fails by chance for all would pass the lead round, and all the tests that demand no term under such a fault would have had to allow it. Two still had to: a follower can be lucky with a whole job when a quarter of the keys time out, and with its one long upload when six in ten hang.
 
 ## What it gains and costs
 

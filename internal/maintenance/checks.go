@@ -137,7 +137,7 @@ func (r request) match(ctx context.Context, runtime machine.Runtime, pass lead.P
 					denied++
 				}
 			})
-			_ = runtime.Sleep(ctx, runSpacing) // The loop sees ctx end.
+			_ = runtime.Sleep(ctx, runSpacing*beyondLuck/time.Duration(width)) // A wider round takes no longer. The loop sees ctx end.
 		}
 		if runs.Wait(); asGood() {
 			break

@@ -257,6 +257,7 @@ func (w *Runner) Match(ctx context.Context, pass lead.Pass) (matched bool, err e
 	}
 	if all[i].exactly() != pass.Work {
 		if matched = !leading.keepsFailing(view, all[i].job); !matched {
+			w.deps.Logger.Warn("giving a follower its turn", "work", all[i].name)
 			w.turns.note(view)
 		}
 		return matched, nil

@@ -25,4 +25,4 @@ The test's limit was first 3 minutes, then 6, and is now 4. Each ailing file cos
 
 **What is left.** Rollups are still slow, by a minute in the median for those 24 files, which the simulator's executor reads one by one. The head and each input have only one key. An ailing machine that fails requests at once, and not by silence, can still move the lead once, to a writer whose witness lies elsewhere. So can [the moment at which a second machine begins to ail](../trials.md#what-is-left).
 
-**Tests.** `TestOneAilingMachineOfTheBucketMovesNothing` and `TestOneAilingMachineOfTheBucketOnlySlowsARollupOfManyFiles`.
+**Tests.** `TestOneAilingMachineOfTheBucketCostsOneRoundAtMost` and `TestOneAilingMachineOfTheBucketOnlySlowsARollupOfManyFiles`.

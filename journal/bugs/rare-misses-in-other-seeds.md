@@ -18,5 +18,5 @@ They were first marked as expected failures. Each was then traced in the commit 
 
 The third can only be made rarer. Such a run cannot be told from a leader that alone has lost the bucket, which must give way within 5 s.
 
-Two scripts of maintenance miss as well, and `TestTheScriptsOfMaintenancePassInTheirRarestSeeds` plays those. `TestThrottlingDoesNotMultiplyTheRequests` makes 436 requests at shift 13000, where 430 are allowed, and `TestABucketThatFailsMostRequestsOfAllMovesNothing` costs a term at shift 15000.
+Two scripts of maintenance miss as well, which were marked until [a later change redrew their seeds](rollup-is-late-among-throttled-writers.md). `TestThrottlingDoesNotMultiplyTheRequests` makes 436 requests at shift 13000, where 430 are allowed, and `TestABucketThatFailsMostRequestsOfAllMovesNothing` costs a term at shift 15000.
 Neither was traced, and it is not known which change drew them. The first has no subtests, so at that one shift its other five combinations go unchecked.

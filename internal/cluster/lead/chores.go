@@ -63,9 +63,11 @@ func (p *Policy) planChores(o *Observation, leader Writer) {
 	case (p.chores.Doubted || p.failures > 0) && (p.office != nil || !p.mostlyFails()):
 		p.chores.Pace = min(p.chores.Pace, timers.Retry*time.Duration(1+p.failures))
 	}
-	// On a store that refuses most requests a trial passes only by luck.
+	// On a store that refuses most requests a trial passes only by luck. But half of a writer's calls may fail by bad luck too,
+	// so it tries if the leader's fail far more often.
+	hopeless := p.mostlyFails() && int(leader.GetFailedCalls()) < p.failedCalls()+recentCalls/4
 	failing := p.failures > 0 && p.bucketWait >= timers.SlowBucket
-	if p.office == nil && leader.GetBehind() && !failing && !p.mostlyFails() {
+	if p.office == nil && leader.GetBehind() && !failing && !hopeless {
 		p.chores.Trial, p.chores.Troubled = p.term, p.troubledCalls() > fewStumbles
 	}
 }

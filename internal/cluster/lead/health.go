@@ -154,8 +154,11 @@ func (m *Meter) Called(err error) {
 // mostlyFails reports whether the bucket has failed most recent calls, and shows no sign of mending.
 func (m *Meter) mostlyFails() bool {
 	const mended = 3 // successes in a row
-	return 2*bits.OnesCount32(m.failed) >= recentCalls && bits.TrailingZeros32(m.failed) < mended
+	return 2*m.failedCalls() >= recentCalls && bits.TrailingZeros32(m.failed) < mended
 }
+
+// failedCalls counts the recentCalls that have failed.
+func (m *Meter) failedCalls() int { return bits.OnesCount32(m.failed) }
 
 // troubledCalls counts the recentCalls in which a request has failed.
 func (m *Meter) troubledCalls() int { return bits.OnesCount32(m.failed | m.stumbled) }

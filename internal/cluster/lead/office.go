@@ -48,6 +48,8 @@ type office struct {
 	rivals map[uint64]*rival
 	// workFails is what its maintenance last said.
 	workFails bool
+	// wasBehind is when it last was.
+	wasBehind time.Duration
 	// paused is what counts of its pauses since the last decision.
 	paused time.Duration
 
@@ -156,7 +158,10 @@ func (p *Policy) lead(o *Observation, elapsed time.Duration) []Action {
 	r.full, r.foldLag = o.aloneFull(o.Self), p.folds.peak
 	r.Health, r.stalled = p.Present, p.stalled
 	r.noBucket, r.usualCall, r.usualBucket, r.peakBucket = p.BucketInDoubt(), p.usualCall, bucket.median(o), p.peak.Bucket
-	if r.behind = t.workFails || r.noBucket && p.bucketWait >= cutOffAfter; !r.behind {
+	// A throttled leader gets a step through now and then, and a match that it has lost outlasts that.
+	if r.behind = t.workFails || r.noBucket && p.bucketWait >= cutOffAfter; r.behind {
+		t.wasBehind = o.Now
+	} else if o.Now-t.wasBehind > cutOffAfter {
 		r.outdone = Chores{}
 	}
 	r.stuck, t.commit = t.commit == o.Commit && !o.Working, o.Commit

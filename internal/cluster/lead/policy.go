@@ -239,7 +239,7 @@ func (p *Policy) Report(pulse *peerpb.Pulse) {
 	pulse.RoundTrip, pulse.Crossing, pulse.Luck = int64(p.trip), int64(p.padding.crossing), int64(p.luck())
 	pulse.Failures, pulse.Barred = uint32(p.memory.mild), uint32(p.memory.bar(p.now, p.padding.quick()))
 	pulse.Patience, pulse.BusyPause, pulse.Stray = int64(max(p.Patience(), p.silences.asked(p.now))), int64(p.silences.busy.remembered(p.now)), p.stray
-	pulse.Maintains, pulse.Pass = p.pass != Pass{}, p.pass.proto()
+	pulse.Maintains, pulse.Pass, pulse.FailedCalls = p.pass != Pass{}, p.pass.proto(), uint32(p.failedCalls())
 	pulse.Warm, pulse.FoldLag, pulse.PeakFoldLag = p.folds.warm, int64(p.folds.lag), int64(p.folds.peak)
 	if t := p.office; t != nil {
 		pulse.Behind, pulse.LinksInDoubt = t.results.behind, t.linksInDoubt

@@ -54,7 +54,7 @@ func (p *pace) started(now time.Duration, term uint64) {
 		p.earlyPaid = max(p.earlyPaid, now) + earlyGap
 	}
 	if term != p.term {
-		p.term, p.began, p.paid = term, now, now
+		p.term, p.began, p.paid = term, now, now+timers.LedgerGap // This write is the first of the burst.
 	}
 	p.paid = min(max(p.paid, now), now+burst*timers.LedgerGap) + timers.LedgerGap
 	p.next = min(p.paid-burst*timers.LedgerGap, now+(now-p.began)/gapShare)

@@ -123,13 +123,14 @@ func (s *Script) starveTheHost(chores *scenario) bool {
 }
 
 // A quarter of the keys time out, for every writer alike. Each writer has keys of its own, and each job needs several.
-func TestOneAilingMachineOfTheBucketMovesNothing(t *testing.T) {
+// A follower may get through a job by luck at which the leader keeps failing, and then has its turn. Nothing else moves the lead.
+func TestOneAilingMachineOfTheBucketCostsOneRoundAtMost(t *testing.T) {
 	need.Long(t)
 	inSeeds(t, 12, func(s *Script, chores *scenario) {
 		term := s.LastTerm().Term
 		s.Manners = Manners{Ailing: 0.25, Placement: s.dice.Int()}
 		chores.keepBusy(nil, 30*time.Second)
-		s.demandTerms(term, 0)
+		s.demandTerms(term, min(s.Reached["giving a follower its turn"], len(s.Nodes)-1))
 	})
 }
 

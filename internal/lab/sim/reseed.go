@@ -21,8 +21,7 @@ const (
 var declaredTest = regexp.MustCompile(`(?m)^func (Test\w+)\(`)
 
 // Reseed plays every test in some files of the running package again in other seeds, so that none passes by luck.
-// It leaves out, by shift, the subtests that show an open bug there. The caller must play those by [PlayShifted].
-func Reseed(t *testing.T, marked map[uint64]string, files ...string) {
+func Reseed(t *testing.T, files ...string) {
 	need.Long(t)
 	t.Parallel()
 	pattern := "^(" + strings.Join(testsIn(t, files), "|") + ")$"
@@ -30,7 +29,7 @@ func Reseed(t *testing.T, marked map[uint64]string, files ...string) {
 		shift := *seedShift + (i+1)*seedStride
 		t.Run(fmt.Sprint("shift ", shift), func(t *testing.T) {
 			t.Parallel()
-			if err := PlayShifted(t, shift, pattern, marked[shift]); err != nil {
+			if err := playShifted(t, shift, pattern); err != nil {
 				t.Error(err)
 			}
 		})
@@ -50,9 +49,9 @@ func testsIn(t *testing.T, files []string) (names []string) {
 	return names
 }
 
-// PlayShifted runs this program again, with one seed of each test that matches a pattern, and not the one to skip.
-func PlayShifted(t *testing.T, shift uint64, pattern, skip string) error {
-	run := exec.CommandContext(t.Context(), must(os.Executable()), "-test.run", pattern, "-test.skip", skip, "-test.v", "-test.short", "-shift", fmt.Sprint(shift))
+// playShifted runs this program again, with one seed of each test that matches a pattern.
+func playShifted(t *testing.T, shift uint64, pattern string) error {
+	run := exec.CommandContext(t.Context(), must(os.Executable()), "-test.run", pattern, "-test.v", "-test.short", "-shift", fmt.Sprint(shift))
 	run.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400", "GOMEMLIMIT=1500MiB")
 	output, err := run.CombinedOutput()
 	if err != nil {

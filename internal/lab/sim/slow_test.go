@@ -283,6 +283,19 @@ func TestAThrottledLeaderGivesWayToWritersOnASlowBucket(t *testing.T) {
 	}
 }
 
+func TestALeaderThatIsThrottledMoreThanTheOthersGivesWayInTime(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	var gaps []time.Duration
+	for seed := range need.Seeds(8) {
+		gaps = append(gaps, rollupGapBehind(t, seed, func(n *Node) { n.BucketThrottle = 0.3 }, func(n *Node) { n.BucketThrottle = 0.9 }))
+	}
+	t.Log(gaps)
+	if err := overdue("a rollup was due", gaps...); err != nil {
+		t.Error(err)
+	}
+}
+
 func throttleAndSlow(n *Node) { n.BucketThrottle, n.BucketLatency = 0.3, 250*time.Millisecond }
 
 // underEachBurden runs three writers with a rollup, and a way to make one of them busy.

@@ -186,7 +186,7 @@ func (c *call) queueUp(now time.Time) (wake time.Time, goesOn bool) {
 			wake = now.Add(stillAfter)
 		} else if t.cost > 0 && c.class != Control && !t.granted {
 			hopeless := c.attempts.hopeless(c.flow.lane.answered)
-			if c.class.isSpaced() && q.limiters[c.flow.lane.direction].pace(now) > 2*minRate { // At the floor, the store takes next to nothing.
+			if c.class.isSpaced() && q.limiters[c.flow.lane.direction].getsThrough(now) {
 				hopeless = hopeless.Add(slowedPatience)
 			}
 			if wake = hopeless; !hopeless.After(now) {

@@ -120,6 +120,12 @@ func (l *limiter) limit(now time.Time) float64 {
 // callers that go by it would never find out that the store takes more.
 func (l *limiter) pace(now time.Time) float64 { return min(l.limit(now), max(l.taken*5/4, minRate)) }
 
+// getsThrough reports whether there is a limit under which the store works. Near the floor it may take next to nothing, or
+// most requests of a node that has few.
+func (l *limiter) getsThrough(now time.Time) bool {
+	return l.pace(now) > 2*minRate || l.limit(now) > 0 && !l.outage && l.cause.plus(l.since).share() < 0.5
+}
+
 // expectsRefusals reports whether the store is known to work, and yet to refuse a share of requests.
 func (l *limiter) expectsRefusals(now time.Time) bool {
 	known := l.limit(now) > 0 || now.Sub(l.futile) <= lifetime && now.Sub(l.usual.began) <= calm

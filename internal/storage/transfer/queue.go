@@ -25,6 +25,8 @@ type queue struct {
 	largeCopies     largeCopies
 	// last is the class that was last served in each direction, of those that take turns.
 	last [directions]Class
+	// archiveWent is set if the archive has been served since.
+	archiveWent [directions]bool
 }
 
 // lane is the requests of one class in one direction.
@@ -173,6 +175,11 @@ func (q *queue) next(now time.Time, d direction) (soonest *ticket, wait time.Dur
 	for i := range sharing {
 		order[1+i] = Ingest + (q.last[d]-Ingest+1+i)%sharing
 	}
+	// Under a low limit, the archive's writes alone would take every turn.
+	if q.archiveWent[d] && q.limiters[d].limit(now) > 0 {
+		copy(order[:], order[1:])
+		order[sharing] = Archive
+	}
 	for _, class := range order {
 		var spacing time.Duration
 		if class.isSpaced() {
@@ -233,7 +240,7 @@ func (q *queue) grant(now time.Time, t *ticket) {
 	if f.unlink(t); f.turn != nil {
 		l.turns.MoveToBack(f.turn)
 	}
-	if l.class != Archive {
+	if q.archiveWent[l.direction] = l.class == Archive; l.class != Archive {
 		q.last[l.direction] = l.class
 	}
 	if t.cost > 0 {

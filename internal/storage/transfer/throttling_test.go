@@ -269,3 +269,39 @@ func rollUpBesideIngest(t *testing.T, reads int) (behind error) {
 	})
 	return behind
 }
+
+func TestUnderALowLimitTheArchiveLeavesTurnsForTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := limitedTo(rate.NewLimiter(5, 1)).behind(plenty)
+		new(tally).press(t, 4, upload, queue.As(transfer.Archive), "log")
+		time.Sleep(10 * time.Second)
+		all(t, 1, 3*time.Second, func(ctx context.Context, _ int) error {
+			return upload(ctx, queue.As(transfer.Maintenance), "table/file")
+		})
+	})
+}
+
+// The store refuses two requests in five at any rate, so the limit sinks to its floor. The job is then unlucky six times.
+func TestAJobOutlastsTheWaitsForALowLimitIfMostRequestsGetThrough(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var unlucky atomic.Int64
+		queue := answering(func(n int64) (time.Duration, error) {
+			if unlucky.Add(-1) >= 0 || n%5 < 2 {
+				return 10 * time.Millisecond, bucket.ErrThrottled
+			}
+			return 10 * time.Millisecond, nil
+		}).behind(plenty)
+		for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
+			if wait, throttled := queue.UploadWait(6); throttled && wait >= time.Second {
+				break
+			} else if time.Since(began) > time.Minute {
+				t.Fatal("the limit has not sunk")
+			}
+			_ = upload(t.Context(), queue.As(transfer.Archive), "log/file")
+		}
+		unlucky.Store(6)
+		all(t, 1, 10*time.Second, func(ctx context.Context, _ int) error {
+			return upload(ctx, queue.As(transfer.Maintenance), "table/file")
+		})
+	})
+}
