@@ -267,7 +267,16 @@ func printSteps(out io.Writer, steps []applied) {
 func offerUndoOfAll(ctx context.Context, s *session, saved []applied) {
 	// Such an order has changed nothing, and its index is an earlier one's.
 	saved = slices.DeleteFunc(saved, func(step applied) bool { return step.index == step.old.GetIndex() })
+	undoable := map[uint64]bool{}
+	history, _ := call(ctx, s, s.Maintenance.ListOrders, &api.ListOrdersRequest{})
+	for _, order := range history.GetOrders() {
+		undoable[order.Index] = order.UndoUntil != nil
+	}
 	_ = eachStep(saved, func(step *applied) error {
+		if step.undoable = undoable[step.index]; step.undoable {
+			return nil
+		}
+		// The node may not have applied it yet, or its history may have moved on.
 		listed, _ := call(ctx, s, s.Maintenance.ListOrders, &api.ListOrdersRequest{Index: step.index})
 		step.undoable = slices.ContainsFunc(listed.GetOrders(), func(o *api.Order) bool { return o.Index == step.index && o.UndoUntil != nil })
 		return nil

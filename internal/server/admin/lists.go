@@ -12,6 +12,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/server/health"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
 	"github.com/tidewell-grid/keelson/model"
@@ -48,19 +49,29 @@ func (s Maintenance) ListOrders(ctx context.Context, req *connect.Request[api.Li
 			} else if concerns(o, req.Msg.Table) && cmp.Or(req.Msg.Index, o.Index) == o.Index {
 				order := orderOf(ctx, o)
 				order.UndoneAt = undoneAt
-				if revocable := view.Jobs().Revocable(o.Index); revocable != nil {
-					if order.BlockedBy = view.Jobs().Blocker(revocable, listed, view.Clock().Now); order.BlockedBy == "" {
-						order.UndoUntil = api.TimeOf(view.UndoUntil(revocable))
-					}
-				}
-				res.Orders = append(res.Orders, order)
+				res.Orders = append(res.Orders, withDeadline(order, view, listed))
 			}
+		}
+		// An order can be undone for longer than a busy history remembers it.
+		if open := view.Jobs().Revocable(req.Msg.Index); open != nil && len(res.Orders) == 0 && health.Wanted(req.Msg.Table, open.Table) {
+			order := &api.Order{Index: open.Index, Time: api.TimeOf(open.At), Table: open.Table, Action: "an order whose text the history has forgotten"}
+			res.Orders = append(res.Orders, withDeadline(order, view, listed))
 		}
 		if slices.Reverse(res.Orders); req.Msg.Table == "" && req.Msg.Index == 0 {
 			res.Orders = withMemberEvents(res.Orders, view.Roster(), askers)
 		}
 		return res
 	})
+}
+
+// withDeadline says until when an order that is not final can be undone, or what stands in the way.
+func withDeadline(order *api.Order, view *state.View, files jobs.Lister) *api.Order {
+	if revocable := view.Jobs().Revocable(order.Index); revocable != nil {
+		if order.BlockedBy = view.Jobs().Blocker(revocable, files, view.Clock().Now); order.BlockedBy == "" {
+			order.UndoUntil = api.TimeOf(view.UndoUntil(revocable))
+		}
+	}
+	return order
 }
 
 // concerns reports whether an order is about a table. Every order is about the table with no name.

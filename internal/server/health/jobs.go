@@ -31,7 +31,7 @@ func JobsOf(look service.Look, deletes []*api.Job, table string, now time.Time) 
 		res.ClockBehind = durationpb.New(clock.Lag())
 	}
 	for setback := range work.Setbacks(jobs.Clock(clock)) {
-		if files, failure := look(); (work.Moot(setback, files) || isSpent(work, setback.Job, files)) && failure() == nil {
+		if files, failure := look(); (work.Moot(setback, files) || isSpent(work, setback.Job, files, clock.Now)) && failure() == nil {
 			continue
 		}
 		job := jobOf(setback.Job, "failing")
@@ -77,16 +77,19 @@ func RunsOf(view *state.View, req *api.ListRunsRequest) (runs []*api.Run) {
 }
 
 // isSpent reports whether a job that failed has left nothing to do. It had only keys to seal and has closed, or it was a merge
-// of files that have gone. A failure of the work that is still due is listed by its own attempt.
-func isSpent(work *tables.View, job *logpb.Job, files jobs.Lister) bool {
+// of files that have gone or expired. A failure of the work that is still due is listed by its own attempt.
+func isSpent(work *tables.View, job *logpb.Job, files jobs.Lister, now int64) bool {
 	if work.Job(job.Id) != nil {
 		return false
 	}
 	if job.Kind != jobs.Compaction {
 		return job.Void
 	}
-	for range files.Files(model.Selection{Table: job.Table, Span: spans.Of(job)}) {
-		return false
+	t := work.Table(job.Table)
+	for file := range files.Files(model.Selection{Table: job.Table, Span: spans.Of(job)}) {
+		if t.Retention == nil || file.Span.Max >= tables.Cutoff(t.Retention, now) {
+			return false
+		}
 	}
 	return true
 }
