@@ -32,6 +32,17 @@ func skipAcknowledged(m *raftpb.Message, acknowledged uint64) {
 	}
 }
 
+// pastCommit makes an append that straddles its receiver's commit index begin there. Raft would drop all of its entries,
+// and a new leader's first goes by a pulse that may be older than that commit. Raft still checks the entry at which it begins.
+func pastCommit(m *raftpb.Message, commit uint64) *raftpb.Message {
+	if commit <= m.GetIndex() || commit >= m.GetIndex()+uint64(len(m.GetEntries())) {
+		return m
+	}
+	rest := &raftpb.Message{Type: m.Type, From: m.From, To: m.To, Term: m.Term, Index: m.Index, Entries: m.GetEntries(), Commit: m.Commit}
+	skipAcknowledged(rest, commit)
+	return rest
+}
+
 // acknowledged ends the wait for an append that has arrived. Its time is reckoned for a narrow link, and on a
 // quick one would keep back the few entries that the peer still lacks.
 func (s *sentAppends) acknowledged(now time.Duration, index uint64) {

@@ -1,6 +1,7 @@
 package voter_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -218,6 +219,34 @@ func TestAVoterWhoseLogLagsRefusesNoFirstAppend(t *testing.T) {
 	leader.Crash()
 	s.Commit(f[0]).Succeeds(time.Second)
 	equal(t, "refusals", refusals, 0)
+}
+
+// The winner begins its first append where the voter's last pulse says that its log ends.
+func TestAVoterThatIsAheadOfItsLastPulseTakesTheFirstAppend(t *testing.T) {
+	s, leader, f := start(t, writers(3))
+	behind := applied(f[1])
+	s.Commit(leader).Succeeds(promptly)
+	s.Run(promptly)
+	s.Intercept = func(from, _ *sim.Node, m proto.Message) bool {
+		if pulse, ok := m.(*peerpb.Pulse); ok && from == f[1] {
+			pulse.Last.Index = behind
+		}
+		return false
+	}
+	s.Run(pulseAndAnswer)
+	var sent, acknowledged uint64
+	s.Watch(func(from, to *sim.Node, m *raftpb.Message) bool {
+		switch {
+		case m.GetType() == raftpb.MsgApp && from == f[0] && to == f[1]:
+			sent = cmp.Or(sent, m.GetIndex()+uint64(len(m.GetEntries())))
+		case m.GetType() == raftpb.MsgAppResp && from == f[1] && to == f[0]:
+			acknowledged = cmp.Or(acknowledged, m.GetIndex())
+		}
+		return false
+	})
+	s.Ask(leader, sim.Transfer(f[0].Name)).Succeeds(time.Second)
+	s.Run(promptly)
+	equal(t, "its first acknowledgement", acknowledged, sent)
 }
 
 // The voter's last pulse still calls its disk dead when its vote arrives.

@@ -12,8 +12,8 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// Raft is given five messages that no peer sent as they are. Each is argued where it is made: in
-// enterTerm, in withinAcknowledged, in receiveHandover, in tickRaft and in Fetched.
+// Raft is given six messages that no peer sent as they are. Each is argued where it is made: in
+// enterTerm, in withinAcknowledged, in pastCommit, in receiveHandover, in tickRaft and in Fetched.
 
 // mayReceive is the allow-list of Raft messages. The library would also take a proposal from an old
 // term, an order to hand over, or a message with no term as its own.
@@ -62,7 +62,7 @@ func (c *Core) receiveRaft(from *peer, m *raftpb.Message) {
 			return
 		}
 		if c.heardLeader(m); !c.keepsSaved(from, m) {
-			c.step(m)
+			c.step(pastCommit(m, c.hard.GetCommit()))
 		}
 	case raftpb.MsgSnap:
 		if !c.keepsSaved(from, m) {
