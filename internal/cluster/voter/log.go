@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -14,6 +15,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/timers"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -60,8 +62,8 @@ type Log struct {
 	bytes uint64
 	// marks are a second apart. The first is the newest that is no longer recent.
 	marks []logMark
-	// Until awaitedUntil, a follower may be loading a snapshot that this log must continue.
-	awaitedUntil time.Duration
+	// awaited, unless it is zero, is the first entry that a follower lacks which is catching up from a snapshot.
+	awaited uint64
 	// tight is set while the writer has no memory to spare for entries that are only recent.
 	tight bool
 }
@@ -192,7 +194,7 @@ func (l *Log) trim(now time.Duration, applied uint64, needed func(index uint64) 
 		return
 	}
 	// That follower would land behind the log after every snapshot, so the count of entries may use the room that their bytes leave.
-	if now < l.awaitedUntil && held*entryBytes+l.bytes <= tailStretch*(tail.Entries*entryBytes+tail.Bytes) && needed(through) {
+	if l.awaited != 0 && l.awaited <= through && held*entryBytes+l.bytes <= tailStretch*(tail.Entries*entryBytes+tail.Bytes) {
 		return
 	}
 	l.bytes -= l.payloadOf(first, through)
@@ -211,6 +213,17 @@ func (l *Log) mark(now logMark, recent time.Duration) uint64 {
 		l.marks = l.marks[1:]
 	}
 	return l.marks[0].index
+}
+
+func (c *Core) trimLog() {
+	c.log.awaited = 0
+	for _, p := range c.peers.all {
+		if c.leading != nil && p.live() && p.loadingUntil != 0 && c.awake < p.loadingUntil+timers.MaxVoterLag {
+			next := c.evidence.Acknowledged(p.ID) + 1
+			c.log.awaited = min(next, cmp.Or(c.log.awaited, next))
+		}
+	}
+	c.log.trim(c.awake, c.applied.Index, c.needed)
 }
 
 func (c *Core) needed(index uint64) bool {

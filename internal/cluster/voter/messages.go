@@ -167,9 +167,7 @@ func (c *Core) sendRaft(m *raftpb.Message) {
 		// The message is only a hint. Raft repeats it each heartbeat until the peer has caught up,
 		// so losing it, or the peer, leaves nothing to clean up.
 		c.raft.ReportSnapshot(to.ID, raft.SnapshotFailure)
-		if to.loadingUntil = c.awake + timers.Presence; to.live() {
-			c.log.awaitedUntil = c.awake + timers.MaxVoterLag
-		}
+		to.loadingUntil = c.awake + timers.Presence
 	}
 	c.World.Send(to.Member, m)
 }
