@@ -65,4 +65,3 @@ Before, that benchmark had not saved its deletes after several minutes.
 - **A hidden delete takes 2.2 KB on every node,** so 100,000 take 220 MB. A full writer refuses more, and nothing protects a smaller reader. To store the erasures encoded would save about a third, by our estimate.
 - **An exact list still costs its length.** To list an old file with 5,000 deletes takes 2 ms. The API, a fold of old files and the note of a rewrite's outputs pay that.
 - **A delete's receipt in the bucket keeps its tag values,** and so does the report of a restore that repeats it. Both are written once and mirrored once, so to replace them needs a job of its own.
-- **A backup's list of tables can miss one** that was made, and emptied by a client's own removals, in the seconds between the backup's state and its hold.

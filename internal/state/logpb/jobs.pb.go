@@ -3356,8 +3356,10 @@ type JobsState struct {
 	// The erasures of those. They join the others when they are final.
 	HiddenErasures []*Erasure `protobuf:"bytes,491,rep,name=hidden_erasures,json=hiddenErasures,proto3" json:"hidden_erasures,omitempty"`
 	// From level 8.
-	Move          *Move        `protobuf:"bytes,840,opt,name=move,proto3" json:"move,omitempty"`
-	TableCopies   []*TableCopy `protobuf:"bytes,841,rep,name=table_copies,json=tableCopies,proto3" json:"table_copies,omitempty"`
+	Move        *Move        `protobuf:"bytes,840,opt,name=move,proto3" json:"move,omitempty"`
+	TableCopies []*TableCopy `protobuf:"bytes,841,rep,name=table_copies,json=tableCopies,proto3" json:"table_copies,omitempty"`
+	// The last index at which a client's removals left a table with no file.
+	LastEmptied   uint64 `protobuf:"varint,810,opt,name=last_emptied,json=lastEmptied,proto3" json:"last_emptied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3621,6 +3623,13 @@ func (x *JobsState) GetTableCopies() []*TableCopy {
 		return x.TableCopies
 	}
 	return nil
+}
+
+func (x *JobsState) GetLastEmptied() uint64 {
+	if x != nil {
+		return x.LastEmptied
+	}
+	return 0
 }
 
 type TableChunk struct {
@@ -6928,7 +6937,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\bset_back\x18- \x01(\x04R\asetBack\x1a>\n" +
 	"\x04Pass\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x03R\ahorizon\x12\x1c\n" +
-	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\"\xa8\f\n" +
+	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\"\xcc\f\n" +
 	"\tJobsState\x122\n" +
 	"\x06tables\x18\x01 \x03(\v2\x1a.keelson.log.v1.TableStateR\x06tables\x12'\n" +
 	"\x04open\x18\x02 \x03(\v2\x13.keelson.log.v1.JobR\x04open\x123\n" +
@@ -6968,7 +6977,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"revocables\x12A\n" +
 	"\x0fhidden_erasures\x18\xeb\x03 \x03(\v2\x17.keelson.log.v1.ErasureR\x0ehiddenErasures\x12)\n" +
 	"\x04move\x18\xc8\x06 \x01(\v2\x14.keelson.log.v1.MoveR\x04move\x12=\n" +
-	"\ftable_copies\x18\xc9\x06 \x03(\v2\x19.keelson.log.v1.TableCopyR\vtableCopies\x1a/\n" +
+	"\ftable_copies\x18\xc9\x06 \x03(\v2\x19.keelson.log.v1.TableCopyR\vtableCopies\x12\"\n" +
+	"\flast_emptied\x18\xaa\x06 \x01(\x04R\vlastEmptied\x1a/\n" +
 	"\x05Queue\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03endB\x0f\n" +

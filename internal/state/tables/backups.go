@@ -36,6 +36,9 @@ func (v *View) ListTables(list []uint64, tables iter.Seq[string]) []uint64 {
 // addHold extends a hold's list, since it also keeps what has left the catalog between its backup and now.
 func (s *State) addHold(order *logpb.Order, env jobs.Env) error {
 	hold := order.GetHold()
+	if s.lastEmptied > hold.Index { // No record names that table, so the hold may keep any.
+		hold.Tables = nil
+	}
 	if len(hold.Tables) > 0 {
 		names := slices.AppendSeq(s.deletedFromSince(hold.Index), env.Catalog.Tables())
 		hold.Tables = s.ListTables(hold.Tables, slices.Values(names))

@@ -1,11 +1,9 @@
 package tables_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
@@ -55,9 +53,5 @@ func TestABackupHoldsUpTheErasureOfATableThatAClientEmptiedBeforeItsHold(t *test
 	p.Commit(nil, []model.File{p.add("between", p.minuteAgo(time.Hour))})
 	hold()
 	p.fillAndEmpty("between")
-	var wrong error
-	if p.holdsOverLastDelete() == 0 {
-		wrong = errors.New("the delete waits for no backup")
-	}
-	known.Bug(t, wrong, "waits for no backup")
+	p.equal("the holds over it", p.holdsOverLastDelete(), 1)
 }

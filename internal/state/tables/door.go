@@ -227,8 +227,10 @@ func (s *State) record(add, remove []model.File, env jobs.Env) {
 		for i := range files {
 			s.markAbove(&files[i], changeAt(files[i].Span, env), env)
 		}
-		if !hasFiles(env.Catalog, name, model.AllTime()) && s.longestPattern(name) != nil { // Other tables may come and go in any number.
-			s.noteHadRows(name)
+		if !hasFiles(env.Catalog, name, model.AllTime()) && !s.asReleased() {
+			if s.lastEmptied = env.At.Index; s.longestPattern(name) != nil { // Other tables may come and go in any number.
+				s.noteHadRows(name)
+			}
 		}
 		s.noteRemoval(name, files, env)
 		s.tidy(name, env)

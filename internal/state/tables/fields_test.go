@@ -134,7 +134,7 @@ func TestEachRecordBesideTheTablesIsSwitchedOrIsKnownToStay(t *testing.T) {
 	const (
 		switched = "tables erasures mixed standing"
 		// No order that level 6 can undo changes these, but for unmerged, which the leader notes again.
-		staying = "Board Bin level early old trusting uncheckedUntil untracedUntil roundedUntil textsUnknownUntil restoring unmerged undo lastSwitch revocables hiddenErasures"
+		staying = "Board Bin level early old trusting uncheckedUntil untracedUntil roundedUntil textsUnknownUntil restoring unmerged undo lastSwitch lastEmptied revocables hiddenErasures"
 	)
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[View]()) {
 		if len(field.Index) == 1 && !slices.Contains(strings.Fields(switched+" "+staying), field.Name) {

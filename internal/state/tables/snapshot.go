@@ -15,7 +15,7 @@ import (
 // store returns the small part of the stored form, and the queues in the order in which they follow it. Those that
 // hold tombstones are the first, and one for each hold at the end.
 func (v *View) store() (*logpb.JobsState, []*cow.Queue) {
-	stored := &logpb.JobsState{KeepsWhole: !v.trusting, Standing: v.standing, Undo: v.undo, LastSwitch: v.lastSwitch}
+	stored := &logpb.JobsState{KeepsWhole: !v.trusting, Standing: v.standing, Undo: v.undo, LastSwitch: v.lastSwitch, LastEmptied: v.lastEmptied}
 	stored.UncheckedUntil, stored.UntracedUntil, stored.RoundedUntil = v.uncheckedUntil, v.untracedUntil, v.roundedUntil
 	stored.TextsUnknownUntil, stored.Revocables, stored.HiddenErasures = v.textsUnknownUntil, v.revocables, v.hiddenErasures
 	runs, orders := v.Board.Store(stored)
@@ -64,6 +64,7 @@ func (s *State) loadHeader(stored *logpb.JobsState) error {
 	s.uncheckedUntil, s.untracedUntil, s.roundedUntil = stored.UncheckedUntil, stored.UntracedUntil, stored.RoundedUntil
 	s.textsUnknownUntil, s.revocables, s.hiddenErasures = stored.TextsUnknownUntil, stored.Revocables, stored.HiddenErasures
 	s.trusting, s.standing, s.undo, s.lastSwitch = !stored.KeepsWhole, stored.Standing, stored.Undo, stored.LastSwitch
+	s.lastEmptied = stored.LastEmptied
 	s.erasures, s.mixed, s.unmerged = stored.Erasures, stored.Mixed, stored.Unmerged
 	return errors.Join(s.jobs.Load(stored), s.garbage.Load(stored))
 }

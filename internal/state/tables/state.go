@@ -67,6 +67,8 @@ type View struct {
 	undo *logpb.PendingUndo
 	// lastSwitch is the highest Table.Switched that there has been.
 	lastSwitch uint64
+	// lastEmptied is the last index at which a client's removals left a table with no file.
+	lastEmptied uint64
 }
 
 // State is changed by one goroutine, in the order of the log.
