@@ -20,6 +20,8 @@ It was weighed once more after the undo's deadline had become a promise, and tha
 A full bucket takes no segment. In one history the shorter retention was meant, and the objects must go. In the other it was a slip, the quota is raised a day later, and the undo must find them. The writers see the same in both.
 Only a new kind of order, which gives up its undo and the fence against a restore, could tell them apart. Nothing was built.
 
+A ballast [has since been built](bugs/full-bucket-frees-nothing.md).
+
 ### A stated quota
 
 With `--bucket-quota` the bucket never fills: the database's uploads stop at nine tenths, and the fence stays as it is. The count comes from listings. A total in the catalog would cost no request, but it would lack the objects
@@ -61,3 +63,6 @@ The witnesses alone could move, but the head reaches the cap too, only later. A 
 The check at the start cannot find a cap of 10,000 without writing as often.
 
 The store's error is often a bare 500, so the cause is inferred: rewrites of those keys have failed for 3 s, while a write of a new key has succeeded since. `status` used to say that no point could be written, which was false.
+
+The head on numbered keys was weighed once more, and not built. `store-that-caps-versions` caps every key, so the ledger and each witness would have to move too, and a bare majority's safety rests on those.
+A refusal at the start would not pass it either. It would also have to go by versioning and a missing right, since the cap cannot be seen, and so would refuse Amazon S3 under the shipped policy.
