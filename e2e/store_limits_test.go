@@ -99,7 +99,10 @@ func TestRetentionMakesRoomInABucketThatHasFilled(t *testing.T) {
 }
 
 func bytesIn(ctx context.Context, store bucket.Store) (held int64, ballast bool) {
-	for o := range bucket.Objects(ctx, store, "") {
+	for o, err := range bucket.Objects(ctx, store, "") {
+		if err != nil {
+			break
+		}
 		held, ballast = held+o.Size, ballast || strings.Contains(o.Key, "/ballast/")
 	}
 	return held, ballast

@@ -88,11 +88,13 @@ func (b *Ballast) refill(ctx context.Context, full model.Value) error {
 		err := b.create(ctx, i)
 		if errors.Is(err, bucket.ErrDenied) || errors.Is(err, bucket.ErrBadRequest) { // No room would cure that.
 			break
-		} else if errors.Is(err, bucket.ErrFull) && i == 0 {
+		}
+		switch {
+		case errors.Is(err, bucket.ErrFull) && i == 0:
 			return b.Runtime.Sleep(ctx, refillRest)
-		} else if errors.Is(err, bucket.ErrFull) {
+		case errors.Is(err, bucket.ErrFull):
 			return nil
-		} else if err != nil {
+		case err != nil:
 			return err
 		}
 		if i >= pieces {

@@ -24,7 +24,10 @@ type capped struct {
 }
 
 func (c *capped) held() (bytes int64) {
-	for o := range bucket.Objects(c.t.Context(), c.Memory, "") {
+	for o, err := range bucket.Objects(c.t.Context(), c.Memory, "") {
+		if err != nil {
+			c.t.Fatal(err)
+		}
 		bytes += o.Size
 	}
 	return bytes
