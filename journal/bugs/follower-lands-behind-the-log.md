@@ -8,6 +8,7 @@
 With the default tail it takes over a million small entries during one load.
 
 **Fix.** While a live follower is loading, the count of entries may use the memory that their bytes leave. The most that the tail can take is as before.
+A follower also fetched a second snapshot if the leader's request crossed its word of the first. It now ignores such requests for a round trip.
 
 **Test.** `TestAWriterWithASlowDiskCatchesUpFromOneSnapshot`. The seed itself has since been redrawn.
 

@@ -218,8 +218,9 @@ func (l *Log) mark(now logMark, recent time.Duration) uint64 {
 func (c *Core) trimLog() {
 	c.log.awaited = 0
 	for _, p := range c.peers.all {
-		if c.leading != nil && p.live() && p.loadingUntil != 0 && c.awake < p.loadingUntil+timers.MaxVoterLag {
-			next := c.evidence.Acknowledged(p.ID) + 1
+		next := c.evidence.Acknowledged(p.ID) + 1
+		p.fromSnapshot = p.fromSnapshot && c.leading != nil && next <= c.applied.Index && c.awake < p.loadingUntil+timers.MaxVoterLag
+		if p.fromSnapshot && p.present() { // A snapshot may take so long to store that its disk passes for dead.
 			c.log.awaited = min(next, cmp.Or(c.log.awaited, next))
 		}
 	}

@@ -167,7 +167,7 @@ func (c *Core) sendRaft(m *raftpb.Message) {
 		// The message is only a hint. Raft repeats it each heartbeat until the peer has caught up,
 		// so losing it, or the peer, leaves nothing to clean up.
 		c.raft.ReportSnapshot(to.ID, raft.SnapshotFailure)
-		to.loadingUntil = c.awake + timers.Presence
+		to.loadingUntil, to.fromSnapshot = c.awake+timers.Presence, true
 	}
 	c.World.Send(to.Member, m)
 }

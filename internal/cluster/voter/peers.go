@@ -48,6 +48,8 @@ type peer struct {
 	arrivingUntil time.Duration
 	// loadingUntil is in the future while this node, as its leader, tells it to fetch a snapshot.
 	loadingUntil time.Duration
+	// fromSnapshot is set from then until it has caught up, or has had the time to.
+	fromSnapshot bool
 	appends      sentAppends
 
 	// padding is the time in the last padding from it.
