@@ -4,8 +4,11 @@ import (
 	"context"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/state"
 )
 
 const (
@@ -31,7 +34,7 @@ func (w *writer) watchForMove(ctx context.Context) error {
 }
 
 func (w *writer) lookForMove(ctx context.Context) (bool, error) {
-	if !w.cfg.Replica.View().HasStandby() {
+	if !w.hasStandby() {
 		return false, nil
 	}
 	ctx, cancel := w.cfg.Runtime.WithTimeout(ctx, recordTimeout)
@@ -40,11 +43,11 @@ func (w *writer) lookForMove(ctx context.Context) (bool, error) {
 }
 
 // watchForSuccessor tells the Core of a standby that a mirror has reported as promoted. Every writer looks, so that no change of
-// leader lets a write through.
-func (w *writer) watchForSuccessor(ctx context.Context) error {
+// leader lets a write through. One that starts with a standby looks at once, which takes less than to prove its epoch.
+func (w *writer) watchForSuccessor(ctx context.Context, hadStandby bool) error {
 	var known discovery.Successor
-	for w.cfg.Runtime.Sleep(ctx, successorInterval) == nil {
-		if view := w.cfg.Replica.View(); view == nil || !view.HasStandby() {
+	for ; hadStandby || w.cfg.Runtime.Sleep(ctx, successorInterval) == nil; hadStandby = false {
+		if !hadStandby && !w.hasStandby() {
 			continue
 		}
 		look, cancel := w.cfg.Runtime.WithTimeout(ctx, recordTimeout)
@@ -56,4 +59,13 @@ func (w *writer) watchForSuccessor(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (w *writer) hasStandby() bool {
+	view := w.cfg.Replica.View()
+	return view != nil && view.HasStandby()
+}
+
+func addsStandby(e *raftpb.Entry) bool {
+	return state.OrderIn(voter.StateEntry(e).Data).GetAddStandby() != nil
 }

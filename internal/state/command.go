@@ -94,18 +94,17 @@ func GrowsCatalog(data []byte) bool {
 
 // HidesRows reports whether a command is a delete that can be undone, which every node remembers until it is final.
 func HidesRows(data []byte) bool {
-	var cmd logpb.Command
-	if IsChange(data) || proto.Unmarshal(data, &cmd) != nil {
-		return false
-	}
-	order := cmd.GetJobs().GetOrder()
+	order := OrderIn(data)
 	return order.GetRevocable() && order.GetDelete() != nil
 }
 
-// RemovesStandby reports whether a command is the order to remove one.
-func RemovesStandby(data []byte) bool {
+// OrderIn returns the operator's order that a command is, or nil.
+func OrderIn(data []byte) *logpb.Order {
 	var cmd logpb.Command
-	return !IsChange(data) && proto.Unmarshal(data, &cmd) == nil && cmd.GetJobs().GetOrder().GetRemoveStandby() != ""
+	if IsChange(data) || proto.Unmarshal(data, &cmd) != nil {
+		return nil
+	}
+	return cmd.GetJobs().GetOrder()
 }
 
 // MayListObjects reports whether a command is a change of files, or a step of a job.

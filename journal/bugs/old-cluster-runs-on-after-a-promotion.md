@@ -14,6 +14,8 @@
 | To let the old writers look at the standby | The first region's keys must not reach it. |
 | To keep the promotion running | It is a command on an operator's terminal, and the wait may be days. |
 
+**A gap in the fix.** A tester (a model) saw the old writers confirm writes for a second after each restart, since the first look came only then, and `status` stayed clean. A writer that starts with a standby now looks at once, and `status` names the promotion (`TestAClusterWhoseStandbyHasBeenPromotedTakesNoWriteAsItRestarts`).
+
 **Cost.** One request a second from each writer beside a standby. After such a promotion the mirror no longer ends by itself while the old bucket is away. A mirror's keys can stop writes until an operator removes the standby.
 
 **Limit.** While the two sides are cut off, nothing can tell the old one.

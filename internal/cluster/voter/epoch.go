@@ -147,7 +147,8 @@ type doubted struct {
 
 // conclude answers the request that this leader has filed under an entry, unless those that saved it doubt the epoch.
 func (c *Core) conclude(entry state.Entry, outcome state.Outcome) {
-	if c.epochRefusal(func(id uint64) bool { return c.evidence.Acknowledged(id) >= entry.Index }) != nil && isClients(entry.Data) {
+	doubt := c.epochRefusal(func(id uint64) bool { return c.evidence.Acknowledged(id) >= entry.Index })
+	if cmp.Or(doubt, c.successorRefusal()) != nil && isClients(entry.Data) {
 		c.leading.doubted = append(c.leading.doubted, doubted{entry.Index, outcome})
 	} else {
 		c.requests.Conclude(entry.Index, outcome.Position, outcome.Err())
@@ -165,6 +166,7 @@ func (c *Core) releaseDoubted() {
 		c.leading.doubted = slices.DeleteFunc(c.leading.doubted, func(d doubted) bool { return !c.requests.Awaits(d.index) })
 		return
 	}
+	cause = cmp.Or(cause, c.successorRefusal())
 	for _, d := range c.leading.doubted {
 		if cause == nil {
 			c.requests.Conclude(d.index, d.outcome.Position, d.outcome.Err())
@@ -183,11 +185,19 @@ type Successor struct {
 
 // checkNoSuccessor refuses a client's command that the promoted standby would never get. The standby's removal ends that.
 func (c *Core) checkNoSuccessor(command []byte) error {
+	if err := c.successorRefusal(); err != nil && isClients(command) && state.OrderIn(command).GetRemoveStandby() == "" {
+		return err
+	}
+	return nil
+}
+
+// successorRefusal says which of the listed standbys has been promoted, or nil.
+func (c *Core) successorRefusal() error {
 	if c.Successor.Cluster == "" || c.Successor.Cluster != c.roster.Cluster {
 		return nil
 	}
 	standby := c.Replica.View().Jobs().StandbyAt(c.Successor.Location)
-	if standby == nil || standby.Index > c.Successor.Index || !isClients(command) || state.RemovesStandby(command) {
+	if standby == nil || standby.Index > c.Successor.Index {
 		return nil
 	}
 	return model.Refuse(model.NoMajority, "the standby %s has been promoted, so the cluster goes on in %s; to use this one as a second cluster, run `keelson standby remove %[1]s`", standby.Name, standby.Location)

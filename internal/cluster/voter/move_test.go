@@ -78,3 +78,17 @@ func TestAClusterWhoseStandbyHasBeenPromotedTakesNoWriteUntilThatIsRemoved(t *te
 	s.Send(leader, s.NewStandby()).Succeeds(time.Second)
 	s.Commit(leader).Succeeds(promptly)
 }
+
+func TestAClusterWhoseStandbyHasBeenPromotedTakesNoWriteAsItRestarts(t *testing.T) {
+	s, leader, _ := start(t, writers(1))
+	s.Send(leader, s.NewStandby()).Succeeds(time.Second)
+	s.ReportPromotion()
+	leader.Crash()
+	leader.Start()
+	for range 200 {
+		s.Run(10 * ms)
+		if s.Commit(leader).Wait().Err == nil {
+			t.Fatal("it confirms a commit")
+		}
+	}
+}

@@ -26,6 +26,9 @@ const (
 	maxStandbyLag = time.Minute
 	// mostUnticked is longer than slow disks keep a tick, and keeps a bucket whose clock is ahead from raising an alarm.
 	mostUnticked = maxStandbyLag / 2
+	// promotedAfter is less than any promotion that cannot reach the bucket leaves a report unrenewed.
+	promotedAfter = 3 * time.Second
+	promotedNote  = "it has been promoted"
 	// reportPatience bounds what a bucket that is down adds to a status.
 	reportPatience = time.Second
 	// reportLifetime bounds what one node can cost the bucket, however often it is asked.
@@ -69,6 +72,11 @@ func (n *standbyNews) read(standbys []*logpb.Standby) {
 		report, _, err := discovery.ReadStandbyReport(ctx, n.store, standby.Name)
 		if err != nil {
 			report = n.reports[standby.Name]
+		}
+		if time.Since(time.Unix(0, report.Wall)) > promotedAfter {
+			if successor, _ := discovery.ReadSuccessor(ctx, n.store); successor.Location == standby.Location && successor.Index >= standby.Index {
+				report.Note = promotedNote
+			}
 		}
 		read[i] = report
 		return nil
@@ -149,6 +157,10 @@ func (m *Monitor) AwaitStandbys(view *state.View, deletions []*api.Deletion, era
 func (p *problems) inStandbys(status *api.GetStatusResponse) {
 	for _, standby := range status.Standbys {
 		lag := standby.Lag.AsDuration().Round(time.Second)
+		if standby.Note == promotedNote {
+			p.add(standbyBehind, "The standby %s has been promoted, so this cluster takes no write. Send the clients to the one on %s, and stop these nodes.", standby.Name, standby.Location)
+			continue
+		}
 		if lag <= maxStandbyLag {
 			continue
 		}

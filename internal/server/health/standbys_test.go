@@ -21,6 +21,7 @@ func TestAStandbyIsAProblemFromAMinuteBehind(t *testing.T) {
 		{&api.Standby{Index: 9, Lag: durationpb.New(time.Minute)}, ""},
 		{&api.Standby{Index: 9, Lag: durationpb.New(61 * time.Second)}, "is 1m1s behind, and the loss of this bucket would lose that much. Its mirror may have stopped"},
 		{&api.Standby{Lag: durationpb.New(time.Hour), Note: "run `keelson drop`"}, `has no whole copy yet. The last news: run \x60keelson drop\x60.`},
+		{&api.Standby{Index: 9, Lag: durationpb.New(time.Second), Note: promotedNote}, "has been promoted, so this cluster takes no write"},
 	} {
 		var found problems
 		found.inStandbys(&api.GetStatusResponse{Standbys: []*api.Standby{c.standby}})
