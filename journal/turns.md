@@ -34,6 +34,9 @@ These are from the tests, in simulated time, with a bucket of 40 ms.
 - **Only a failure after the follower's pass counted.** That keeps a fault which has ended from moving the lead. But a new leader fails at once and then backs off for as long as its predecessors had earned, so the round took over 20 s. The failure that leads to a term's first trial now counts too.
 - **A wait that doubled with each round** cost five writers 11 terms in 15 minutes. It now doubles with each turn.
 - **The slowest upload, halved by each quicker one.** Checkpoints made the leader forget it within a minute, and each window of a slow store then cost another round. It is now kept for 10 minutes.
+- **Old work went by the failing job,** so with live ingest each new window earned another round: 11 terms in 110 s. It now goes by the table, and a writer has two quick turns at most. A tester (a model) found that.
+- **An upload was overdue by its own size.** Many that share a narrow store are all silent until the last is through, so `slow-uploads-set-off-trials` sent the lead round, and took 60 s for 11. All bytes under way now count, and a follower must first get a long upload through.
+- **The new names of the checks** meant nothing to the last release, and its own nothing to this build, so a faulty leader led on during a roll. The same tester found that. Both now hear the old names. Only a leader of that release whose long uploads hang waits until its job has failed.
 
 ## What is left
 

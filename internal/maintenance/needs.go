@@ -58,7 +58,7 @@ func (c *checker) needsOf(view *state.View, u undone) (n needs, _ error) {
 	switch u.name {
 	case theGate:
 		return c.gateNeeds(view), nil
-	case aLongUpload:
+	case longCheck:
 		return needs{tasks: []task{c.uploadLong}}, nil
 	}
 	job := u.job

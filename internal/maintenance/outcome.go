@@ -21,11 +21,11 @@ import (
 // Some faults show in no small check, so a leader is also judged by the outcome. If its work goes on failing after a
 // follower has passed every check of it, that follower gets its turn, however well the leader does at the checks.
 //
-// The fault may be one that all share. So the wait for a writer's turn doubles each time that it has had to give way
-// like that. At work that was failing then too, a leader gets minLaterTurn more than all before it have had.
+// The fault may be one that all share. So a writer that has had to give way like that waits twice as long for its next turn. If it
+// has twice, or the same table's work was failing then too, a leader gets minLaterTurn more than all before it have had.
 const (
-	firstTurn, maxTurnDoublings = 2 * time.Second, 5
-	minLaterTurn, maxLaterTurn  = 2 * time.Minute, time.Hour
+	firstTurn                  = 2 * time.Second
+	minLaterTurn, maxLaterTurn = 2 * time.Minute, time.Hour
 )
 
 // turns remembers the terms that this writer has given up by the outcome. The zero value is ready for use.
@@ -49,14 +49,27 @@ func (t *turns) note(view *state.View) {
 func (t *turns) isDue(passed, now int64, old func(term uint64, ended int64) bool) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	waited := time.Duration(now - passed)
-	if t.count > 0 && old(t.term, t.last) {
-		return waited >= min(minLaterTurn+time.Duration(passed-t.first), maxLaterTurn)
-	}
-	if time.Duration(now-t.last) > timers.Forgotten {
+	isOld := t.count > 0 && old(t.term, t.last)
+	if !isOld && time.Duration(now-t.last) > timers.Forgotten {
 		t.count, t.first = 0, 0
 	}
-	return waited >= firstTurn<<min(t.count, maxTurnDoublings)
+	wait := min(minLaterTurn+time.Duration(passed-t.first), maxLaterTurn)
+	if !isOld && t.count < 2 {
+		wait = firstTurn << t.count
+	}
+	return time.Duration(now-passed) >= wait
+}
+
+// failingSince returns, by the name of each kind of work on a table, when the oldest of its failures that are still due began.
+func failingSince(view *state.View) map[string]int64 {
+	since := map[string]int64{}
+	for s := range view.Jobs().Setbacks(clockOf(view)) {
+		name, began := undoneJob(s.Job).name, model.ID(s.Id).Timestamp().UnixNano()
+		if earliest, found := since[name]; (!found || began < earliest) && stillDue(view, s.Job) {
+			since[name] = began
+		}
+	}
+	return since
 }
 
 // streak is a run of trials of some work in which no request has failed.
@@ -85,6 +98,7 @@ func (w *Runner) towardTurns(view *state.View, setbacks []*logpb.Setback) (check
 	if passes, passed := t.streaks[theGate]; passed && w.turns.isDue(passes.began, now, gateIsOld) {
 		due = append(due, turnAt(undone{name: theGate}))
 	}
+	since := failingSince(view)
 	for _, s := range setbacks {
 		work := undoneJob(s.Job)
 		passes, passed := t.streaks[work.name]
@@ -94,7 +108,7 @@ func (w *Runner) towardTurns(view *state.View, setbacks []*logpb.Setback) (check
 		further := slices.DeleteFunc(furtherChecks(view, s), func(u undone) bool { return t.streaks[u.name] != streak{} })
 		checks = append(checks, further...)
 		failsOn := s.Attempts > 1 && s.At > passes.unexplained && !isRunning(view, s) || isOverdue(view, s)
-		isOld := func(_ uint64, ended int64) bool { return model.ID(s.Id).Timestamp().UnixNano() <= ended }
+		isOld := func(_ uint64, ended int64) bool { return since[work.name] <= ended }
 		if len(further) == 0 && failsOn && w.turns.isDue(passes.began, now, isOld) {
 			work.seals = atUpload(s)
 			due = append(due, turnAt(work))
@@ -118,8 +132,8 @@ func mayBeTheLeaders(s *logpb.Setback) bool {
 func furtherChecks(view *state.View, s *logpb.Setback) []undone {
 	again := s.Attempts > 1 && !isRunning(view, s) || isOverdue(view, s)
 	switch {
-	case again && strings.Contains(s.Failure, aLongUpload):
-		return []undone{{name: aLongUpload}}
+	case again && (strings.Contains(s.Failure, aLongUpload) || mayBeLongBefore(s)), isOverdue(view, s) && atUpload(s): // The store may be narrow.
+		return []undone{{name: longCheck}}
 	case canRehearse(s.Job) && !atUpload(s) && (again || !isRunning(view, s) && strings.HasPrefix(s.Failure, anExecutorCall)):
 		return []undone{rehearsalOf(s)}
 	}
@@ -154,6 +168,16 @@ func (c *checker) sealFor(ctx context.Context, keys []string) error {
 		return errNoEvidence
 	}
 	return err
+}
+
+// givesTurn answers a follower's claim.
+func (w *Runner) givesTurn(view *state.View, leading *progress, u undone) bool {
+	if !leading.keepsFailing(view, u.job) {
+		return false
+	}
+	w.deps.Logger.Warn("giving a follower its turn", "work", u.name)
+	w.turns.note(view)
+	return true
 }
 
 // keepsFailing reports whether a leader should let a follower have its turn at a job, or with none at the gate. It need not

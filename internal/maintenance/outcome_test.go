@@ -10,8 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/lead"
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/layout"
 	"github.com/tidewell-grid/keelson/model"
@@ -207,5 +210,75 @@ func TestALeaderWhoseUploadsAloneHangGivesWayWithinFiveSeconds(t *testing.T) {
 		w, _ := c.newWriters(unseenFaults["rows hang"], spared)
 		took := c.until("the lead moves", 8*time.Second, func() bool { return w.moved() > 0 })
 		known.Bug(t, unless(took <= 5*time.Second, fmt.Sprint("it took ", took)), "it took")
+	})
+}
+
+func TestNewWindowsOfATableThatFailsForAllEarnNoFurtherRound(t *testing.T) {
+	need.Long(t)
+	scenario(t, func(c *cluster) {
+		c.rollUp("raw", "sums", 10*time.Second)
+		c.write("raw", point(-time.Minute, "a", 1))
+		fault := unseenFaults["rows get a 400"]
+		w, nodes := c.newWriters(fault, fault, fault)
+		for range 11 {
+			c.write("raw", point(time.Since(epoch), "a", 1))
+			time.Sleep(10 * time.Second)
+		}
+		c.equal("no writer had two turns", w.moved() < len(nodes), true)
+	})
+}
+
+func TestTablesThatFailForAllOneAfterAnotherEarnTwoRounds(t *testing.T) {
+	need.Long(t)
+	scenario(t, func(c *cluster) {
+		fault := unseenFaults["rows get a 400"]
+		w, nodes := c.newWriters(fault, fault, fault)
+		for i := range 11 {
+			c.rollUp(fmt.Sprint("raw", i), fmt.Sprint("sums", i), time.Minute)
+			c.write(fmt.Sprint("raw", i), point(-time.Hour, "a", 1))
+			time.Sleep(10 * time.Second)
+		}
+		c.equal("no writer had three turns", w.moved() <= 2*len(nodes), true)
+	})
+}
+
+// The store takes every body at once, and answers when it has worked through all of them.
+func TestManyUploadsThatShareANarrowStoreMoveNothing(t *testing.T) {
+	for _, rate := range []int64{400_000, 100_000} {
+		t.Run(fmt.Sprint(rate), func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				const tables = 4
+				takes := time.Duration(tables * longUpload * int64(time.Second) / rate)
+				narrow := always(using(bulky{}), onLongWrites(slowly(takes)))(c)
+				for i := range tables {
+					c.rollUp(fmt.Sprint("raw", i), fmt.Sprint("sums", i), time.Minute)
+					c.write(fmt.Sprint("raw", i), point(-time.Hour, "a", 1))
+				}
+				w, nodes := c.newWriters(narrow, narrow, narrow)
+				c.until("all land", takes+2*time.Second, func() bool { return len(c.runs(jobs.Rollup)) == tables })
+				c.equal("moves", w.moved(), 0)
+				if sent := nodes[1].bytes.Load(); rate >= 400_000 && sent >= longUpload {
+					t.Errorf("a follower has moved %d bytes", sent)
+				}
+			})
+		})
+	}
+}
+
+func TestTheLeadMovesBetweenThisBuildAndTheReleaseOfLevel7(t *testing.T) {
+	scenarioAt(t, level.Seven, func(c *cluster) {
+		c.dueWindow()
+		c.write("raw", point(-10*time.Minute, "c", 4))
+		leader, follower := c.elect(working(0, errors.New("out of memory"))), c.newNode("follower")
+		time.Sleep(time.Second)
+		var pass lead.Pass
+		c.until("the follower reports its rehearsal, as the release's leader needs", 5*time.Second, func() bool {
+			pass, _ = follower.runner.Trial(c.ctx, lead.Chores{})
+			return strings.HasPrefix(pass.Work, "whole rollup raw ")
+		})
+		own, _ := leader.runner.Match(c.ctx, pass)
+		pass.Succeeded = passingRuns
+		released, _ := leader.runner.Match(c.ctx, pass)
+		c.equal("the leader matches this build's pass, and the release's", []bool{own, released}, []bool{true, false})
 	})
 }

@@ -104,8 +104,9 @@ type step struct {
 	seen  int64
 	// extra is the time that the step was first allowed.
 	extra time.Duration
-	// name, if set, says more than what does.
+	// name, if set, says more than what does. size is the bytes of an upload.
 	name string
+	size int64
 
 	began, alive, deadline time.Time
 	failure                error
@@ -123,7 +124,7 @@ func (p *progress) beginCall(job *logpb.Job, abandon func()) *step {
 
 // beginUpload starts the step of an upload. The store may take all of its bytes at once, and only then its time for them.
 func (p *progress) beginUpload(job *logpb.Job, objects []object, moved func() int64) *step {
-	return p.add(&step{job: job, what: anUpload, name: uploadOf(objects...), moved: moved}, p.uploadTime(sizeOf(objects)))
+	return p.add(&step{job: job, what: anUpload, name: uploadOf(objects...), size: sizeOf(objects), moved: moved}, p.uploadTime(sizeOf(objects)))
 }
 
 func (p *progress) uploadTime(size int64) time.Duration {
@@ -233,6 +234,12 @@ var errStalled = errors.New("shows no sign of life")
 
 // holdups returns the oldest first.
 func (p *progress) holdups() (found []holdup) {
+	// A narrow store may take all bodies at once, and answer none until it has worked through all.
+	const timesSlower = 10
+	var narrowTime time.Duration
+	for s := range p.own {
+		narrowTime += timesSlower * timeFor(s.size)
+	}
 	now := p.runtime.Now()
 	for s := range p.own {
 		if s.moved != nil && s.moved() > s.seen {
@@ -242,8 +249,7 @@ func (p *progress) holdups() (found []holdup) {
 		case s.failure != nil:
 			found = append(found, holdup{s.job, fmt.Errorf("%s fails: %w", name, s.failure), s.began, s.what == aRepeatedRead && now.Sub(s.began) > stallAfter})
 		case now.After(s.deadline):
-			// A store that is merely slow takes a few times as long for an upload as is allowed.
-			overdue := s.what == anUpload && now.Sub(s.deadline) > max(3*stallAfter+5*s.extra, 2*p.slowest)
+			overdue := s.what == anUpload && now.Sub(s.deadline) > max(3*stallAfter+narrowTime, 2*p.slowest)
 			found = append(found, holdup{s.job, fmt.Errorf("%s %w", name, errStalled), s.began, overdue})
 		}
 	}

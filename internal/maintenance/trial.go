@@ -36,6 +36,8 @@ const (
 const (
 	// theGate names the work that comes before any job: the probe, the seals and the head.
 	theGate = "gate"
+	// longCheck names the check of an upload of over 1 MiB.
+	longCheck = "long upload"
 	// wholePrefix begins the name of a rehearsal.
 	wholePrefix = "whole "
 	// A store on which a whole trial takes less than promptTrial is not merely slow to answer a read that has stalled.
@@ -81,7 +83,7 @@ func (u undone) restAfter(last trialRest) time.Duration {
 }
 
 // isFurther reports whether it is one of the furtherChecks, which the leader does not make.
-func (u undone) isFurther() bool { return u.rehearsed || u.name == aLongUpload }
+func (u undone) isFurther() bool { return u.rehearsed || u.name == longCheck }
 
 // trial names what rests after it.
 func (u undone) trial() string {
@@ -176,8 +178,10 @@ func (w *Runner) Trial(ctx context.Context, chores lead.Chores) (lead.Pass, erro
 		}
 		spotless := err == nil && pass.Failed == 0
 		t.noteTrial(u.name, view.Clock().Wall, spotless, last.began.IsZero())
-		if u.isFurther() || u.turn && !spotless {
+		if u.turn && !spotless {
 			pass = lead.Pass{}
+		} else if u.isFurther() && spotless {
+			pass.Succeeded = furtherRuns
 		}
 		return pass, onlyUnfit(err)
 	}
@@ -196,7 +200,7 @@ func (w *Runner) untried(view *state.View, chores lead.Chores) []undone {
 		work = slices.Insert(work, 0, undone{name: theGate})
 	}
 	// After a break in the calls, the leader has been doing well, or this writer has not.
-	failing := map[string]bool{aLongUpload: len(setbacks) > 0}
+	failing := map[string]bool{longCheck: len(setbacks) > 0}
 	for _, u := range work {
 		failing[u.name], failing[wholePrefix+u.name] = true, true
 	}
@@ -252,15 +256,13 @@ func (w *Runner) Match(ctx context.Context, pass lead.Pass) (matched bool, err e
 	view, leading := w.deps.Replica.View(), w.leading.Load()
 	all := append(undoneWork(view), undone{name: theGate})
 	i := slices.IndexFunc(all, func(u undone) bool { return u.exactly() == pass.Work || turnAt(u).exactly() == pass.Work })
-	if i < 0 || leading == nil {
+	switch claimed := claimedBefore(view, pass); {
+	case leading == nil, i < 0 && claimed == nil:
 		return true, nil // It has got on with it.
-	}
-	if all[i].exactly() != pass.Work {
-		if matched = !leading.keepsFailing(view, all[i].job); !matched {
-			w.deps.Logger.Warn("giving a follower its turn", "work", all[i].name)
-			w.turns.note(view)
-		}
-		return matched, nil
+	case i < 0:
+		return !w.givesTurn(view, leading, undoneJob(claimed)), nil
+	case all[i].exactly() != pass.Work:
+		return !w.givesTurn(view, leading, all[i]), nil
 	}
 	c := w.newChecker(leading.behind()) // A successor would have the same backlog, so a task that waits behind it has not stalled.
 	work, err := c.needsOf(view, all[i])

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/tidewell-grid/keelson/internal/cluster/lead"
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
@@ -341,17 +343,18 @@ func TestASpotlessPassWinsNoLeadFromAThrottledLeaderThatGetsThrough(t *testing.T
 				leader := c.elect(on("range data", denied))
 				time.Sleep(time.Second)
 				leader.stop()
-				var mu sync.Mutex
-				dice := rand.New(rand.NewPCG(3, 4))
-				leader.set(always(healthy, onBucket(sometimes(0.5, bucket.ErrThrottled)), onBucket(func(ctx context.Context, call func() error) error {
-					mu.Lock()
-					wait := time.Duration(dice.Int64N(int64(time.Second / 2)))
-					mu.Unlock()
-					if err := machine.System().Sleep(ctx, wait); err != nil {
-						return err
+				leader.set(func(n *node) {
+					n.around = func(ctx context.Context, op, _ string, call func() error) error {
+						// With one source for all, the draws would follow the order in which the checks happen to run.
+						dice := rand.New(rand.NewPCG(xxhash.Sum64String(fmt.Sprint(op, time.Since(epoch))), 4))
+						if err := machine.System().Sleep(ctx, time.Duration(dice.Int64N(int64(time.Second/2)))); err != nil {
+							return err
+						} else if dice.Float64() < 0.5 {
+							return bucket.ErrThrottled
+						}
+						return call()
 					}
-					return call()
-				}))(c))
+				})
 				pass.Work = undoneWork(c.view())[0].exactly()
 				lost := 0
 				for range 40 {
