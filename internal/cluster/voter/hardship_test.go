@@ -203,6 +203,26 @@ func TestWritersThatDisagreeOnLongLinksSplitNoVote(t *testing.T) {
 	}
 }
 
+// A second ballot would cost two more syncs.
+func TestWritersThatDisagreeOnSlowDisksSplitNoVote(t *testing.T) {
+	need.Long(t)
+	sim.InSeeds(t, 10, func(t *testing.T, seed uint64) {
+		s := sim.Start(t, sim.Config{Writers: 3, Seed: seed})
+		all(s, func(n *sim.Node) { n.Sync = time.Second })
+		s.Run(10 * time.Second)
+		s.Intercept = func(_, _ *sim.Node, m proto.Message) bool {
+			if pulse, ok := m.(*peerpb.Pulse); ok {
+				pulse.Health.Load = 0.9
+			}
+			return false
+		}
+		s.Run(pulseAndAnswer)
+		leader, term := s.Leader(), s.LastTerm().Term
+		leader.Crash()
+		equal(t, "the next leader's term", s.AwaitSuccessor(leader, promised).Term, term+1)
+	})
+}
+
 func TestAVoterWhoseLogLagsRefusesNoFirstAppend(t *testing.T) {
 	s, leader, f := start(t, writers(3))
 	s.Drop(raftpb.MsgApp, leader, f[1])

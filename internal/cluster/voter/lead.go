@@ -177,16 +177,19 @@ func (c *Core) backsAnother(than uint64) bool {
 	return c.lead == raft.None && p.live() && p.ID != than && c.Lead.Balloting(c.awake)
 }
 
-// back follows a pre-vote that this node has granted. On long links the writers rank each other by old news, so
-// two may stand at once, and a bare majority would split its votes. Of two that have, the higher id gives way.
+// back follows a pre-vote that this node has granted. On long links the writers rank each other by old news, and on slow disks
+// by chance, so two may stand at once, and a bare majority would split its votes. Of two that have, the higher id gives way.
 // A candidate that cannot win without the silent leader is not waited for. It asks again and again, so a leader that
 // wakes only for moments would never be heard.
 func (c *Core) back(candidate *peer) {
-	switch {
-	case !c.quorums.Quorum(c.live):
-	case c.near():
+	if !c.quorums.Quorum(c.live) {
+		return
+	}
+	if c.near() {
 		c.backingUntil = c.awake + timers.MinBallot/2
-	case c.raft.BasicStatus().RaftState != raft.StatePreCandidate || candidate.ID < c.Self.ID:
+	}
+	splitIsDear := !c.near() || c.Lead.UsualSync() >= timers.SlowDisk
+	if splitIsDear && (c.raft.BasicStatus().RaftState != raft.StatePreCandidate || candidate.ID < c.Self.ID) {
 		c.Lead.Yield(c.awake, c.Lead.RoundTrip())
 	}
 }
