@@ -143,11 +143,12 @@ func (f *Fleet) Attendance(members roster.Roster) *peerpb.Attendance {
 	attendance := &peerpb.Attendance{}
 	f.reports, f.census = make(map[uint64]roster.Report, len(f.byID)), map[model.Role]roster.Census{}
 	f.reportUnheard(members)
+	lastHeard := f.lastHeardByName(members)
 	for _, id := range slices.Sorted(maps.Keys(f.byID)) {
 		l := f.byID[id]
 		f.reports[id] = roster.Report{Live: f.attending(l), Silence: now - l.heard, Applied: l.applied, Staleness: l.staleness, Build: l.build, Condition: l.condition, Zone: l.zone}
 		m, member := members.Member(id)
-		if member && f.attending(l) && now >= f.outdatedUntil {
+		if member && f.attending(l) && now >= f.outdatedUntil && l.heard == lastHeard[m.Name] {
 			f.census[m.Role] = f.census[m.Role].With(l.condition.Bucket)
 		}
 		switch {
@@ -166,6 +167,17 @@ func (f *Fleet) Attendance(members roster.Roster) *peerpb.Attendance {
 		return nil
 	}
 	return attendance
+}
+
+// lastHeardByName tells a learner that has restarted from its former process, which stays a member for a moment.
+func (f *Fleet) lastHeardByName(members roster.Roster) map[string]time.Duration {
+	last := make(map[string]time.Duration, len(members.Members))
+	for _, m := range members.Members {
+		if l := f.byID[m.ID]; l != nil {
+			last[m.Name] = max(last[m.Name], l.heard)
+		}
+	}
+	return last
 }
 
 // Receive takes another writer's Attendance.

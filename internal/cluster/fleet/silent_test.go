@@ -112,3 +112,15 @@ func TestAJoinMakesUpForOneLossOfItsRoleBeforeIt(t *testing.T) {
 		}
 	}
 }
+
+// It would otherwise leave the balancer to the process that it has replaced.
+func TestOnlyTheLatestReaderOfANameIsInTheCensus(t *testing.T) {
+	w, restarted := watchAReader(t), reader
+	restarted.ID++
+	w.pass(2*time.Second, time.Hour, restarted)
+	w.Attend(w.members, reader, "10.0.0.1", &peerpb.Ask{Condition: peerpb.NewCondition(roster.Condition{Bucket: roster.Reading})})
+	w.pass(time.Second, time.Hour, restarted)
+	if census := w.Census()[model.Reader]; census.Reading != 0 {
+		t.Errorf("the census is %+v", census)
+	}
+}
