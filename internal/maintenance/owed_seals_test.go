@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -73,17 +74,24 @@ func TestARefusedSealStaysOwedInLaterTerms(t *testing.T) {
 }
 
 func TestAnUploadToAKeyWhoseSealIsOwedNeverLandsAndHoldsUpItsErasure(t *testing.T) {
-	scenario(t, func(c *cluster) {
-		old, f, key := c.freezeAnUpload()
-		old.set(forwarding)
-		c.elect(onWrite(key, failWith(bucket.ErrDenied)))
-		at := c.delete("raw", model.AllTime(), "")
-		time.Sleep(10 * settings.Horizon)
-		c.equal("it is erased while the upload can be stored", c.erased(at.Index), false)
-		f.thaw()
-		c.until("it is erased", 10*settings.Horizon, func() bool { return c.erased(at.Index) })
-		c.equal("the upload's size, and the rollup's files", []int{c.size(key), len(c.files("sums"))}, []int{-1, 0})
-	})
+	for _, cleared := range []bool{false, true} {
+		t.Run(fmt.Sprint("cleared ", cleared), func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				old, f, key := c.freezeAnUpload()
+				old.set(forwarding)
+				c.elect(onWrite(key, failWith(bucket.ErrDenied)))
+				if cleared {
+					c.order(&logpb.Order{Table: "raw", Action: &logpb.Order_Clear{Clear: jobs.Rollup}})
+				}
+				at := c.delete("raw", model.AllTime(), "")
+				time.Sleep(10 * settings.Horizon)
+				c.equal("it is erased while the upload can be stored", c.erased(at.Index), false)
+				f.thaw()
+				c.until("it is erased", 10*settings.Horizon, func() bool { return c.erased(at.Index) })
+				c.equal("the upload's size, and the rollup's files", []int{c.size(key), len(c.files("sums"))}, []int{-1, 0})
+			})
+		})
+	}
 }
 
 func TestOnlyARefusalLetsATermPastAKeyWithNoSeal(t *testing.T) {

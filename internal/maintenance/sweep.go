@@ -83,7 +83,7 @@ func (l *leader) sweep(ctx context.Context) time.Duration {
 		}
 		l.sweeper.rest(view)
 	}
-	if !sweepDue(view) || len(l.obstacles(view, jobs.Sweep, "")) > 0 || maySpare(view) {
+	if !sweepDue(view) || len(l.obstacles(view, jobs.Sweep, "")) > 0 || maySpare(view) || mayUploadUnawaited(view) {
 		return idleRest
 	}
 	_ = l.do(ctx, l.newJob(jobs.Sweep, "", model.Span{}), l.sweeper.prepare) // the next turn tries again
@@ -100,6 +100,14 @@ func (s *sweeper) rest(view *state.View) {
 func maySpare(view *state.View) bool {
 	return slices.ContainsFunc(view.Jobs().Open(), func(job *logpb.Job) bool {
 		return job.Kind == jobs.Collection && view.Jobs().SweepOrderedSince(job.Index)
+	})
+}
+
+// mayUploadUnawaited reports whether a job may still store windows of a rollup that has since been cleared. No delete waits
+// for that job, and a pass would vouch that the delete's rows are in no object.
+func mayUploadUnawaited(view *state.View) bool {
+	return slices.ContainsFunc(view.Jobs().Open(), func(job *logpb.Job) bool {
+		return job.Kind == jobs.Rollup && len(job.Outputs) > 0 && view.Jobs().RollupOf(job) == nil
 	})
 }
 

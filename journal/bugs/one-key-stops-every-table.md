@@ -12,6 +12,8 @@ A later term in the head used to prove that a job was sealed or shut out, so the
 
 **Cost.** The bucket may store an old term's upload at such a key, if it does not deny the old leader too. That object is never listed, and is deleted like any orphan. The simulator's check leaves out exactly the keys whose seals were denied for that long.
 
+**What its tester found.** A cleared rollup with no files is forgotten, so a later delete did not wait for its open job, and was called erased beside the old upload. The rules of the state are frozen, and the clearing may come before anybody knows that a seal is owed. So the sweep, which vouches for every erasure, now waits while such a job is open.
+
 **What stays.** A seal that hangs, is throttled or gets a 500 still holds every table. Those are what a store does for a while to any key, and the old leader's next request may well get through, so going on would give the promise up in ordinary outages.
 
 **Tests.** `TestAKeyThatNobodyCanSealHoldsUpOnlyItsOwnWindow`, `TestARefusedSealStaysOwedInLaterTerms`, `TestAnUploadToAKeyWhoseSealIsOwedNeverLandsAndHoldsUpItsErasure`, `TestOnlyARefusalLetsATermPastAKeyWithNoSeal`, and the simulator's `TestAKeyThatNoSuccessorMaySealStopsNoOtherWork`.
