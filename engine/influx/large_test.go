@@ -133,3 +133,24 @@ func TestALargeLimitIsSentInParts(t *testing.T) {
 		t.Errorf("it got %d %.500s", r.status, r.body)
 	}
 }
+
+// With some of these amounts its points fit, and leave too little for the text that is held back.
+// A node's budget follows the heap of the whole process, so this does not run in parallel.
+func TestAnExportThatOnlyJustFitsTheFreeMemoryIsMadeInShares(t *testing.T) {
+	const series, times = 200, 6000
+	c := startCluster(t)
+	c.writeMany(series*times, func(i int) string {
+		return fmt.Sprintf("m,s=%d v=1 %d", i/times, detailedStart.UnixMilli()+int64(i%times))
+	})
+	for free := int64(32 << 20); free <= 48<<20; free += 4 << 20 {
+		memory := c.reader.Resources().Memory(model.QueryMemory)
+		others := memory.Empty()
+		if !others.Grow(memory.Size()*4/3 - free) { // Its Size is three quarters of its limit.
+			t.Fatal("the memory is in use")
+		}
+		r := c.askAs(api.CSV, "SELECT cumulative_sum(v) FROM m GROUP BY s")
+		if others.Release(); strings.Count(r.body, "\n") != 1+series*times {
+			t.Errorf("with %d MiB free it got %d %.100s", free>>20, r.status, r.body)
+		}
+	}
+}

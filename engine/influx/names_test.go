@@ -139,3 +139,11 @@ func TestAWindowThatIsYetToBeMadeAgainKeepsItsNames(t *testing.T) {
 	})
 	c.answers("SELECT count(strain) FROM m_1h", "m_1h [0 1]")
 }
+
+func TestATagWithTheNameOfTheTablesOwnIsShownAsWritten(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.write("wind,_name=x kw=1 100", "wind,_name=y kw=2 200")
+	c.answers("SELECT * FROM wind", "wind [100 x 1] [200 y 2]")
+	c.answers("SELECT max(kw), _name::tag FROM wind", "wind [200 2 y]")
+}

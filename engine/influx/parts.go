@@ -97,17 +97,21 @@ func (s *selection) beginStream(ctx context.Context) error {
 	if !s.out.takesTurns() || s.out.endStream != nil {
 		return nil
 	}
-	bytes := int64(heldBytes + 4*pieceBytes)
-	if s.out.media == api.Parquet {
-		bytes += rowGroupCopies * rowGroupBytes
-	}
 	s.meter.rest()
-	reserved, end, err := s.snapshot.BeginStream(ctx, bytes)
+	reserved, end, err := s.snapshot.BeginStream(ctx, s.out.encodingBytes())
 	if err != nil {
 		return err
 	}
 	s.out.body.reserved, s.out.body.credit, s.out.endStream = int(reserved), int(reserved), end
 	return s.meter.resume()
+}
+
+// encodingBytes returns the most memory that the encoding of a table takes.
+func (r *response) encodingBytes() int64 {
+	if r.media == api.Parquet {
+		return heldBytes + 4*pieceBytes + rowGroupCopies*rowGroupBytes
+	}
+	return heldBytes + 4*pieceBytes
 }
 
 // checkUnexpired refuses a plan that needs expired points while its range can still be moved. The read of the whole plan may have

@@ -72,10 +72,14 @@ func numberedTest(condition influxql.Expr) pointTest {
 
 func newRowCursor(table string, series points.Series, fields points.Lists, in *input) *rowCursor {
 	c := &rowCursor{matcher: in.filter.test.matcher, ascending: in.ascending, in: in, columns: make([]column, 0, in.width())}
-	if in.field != nil {
-		c.addColumns(table, series, fields, *in.field)
+	shown := table
+	if in.declared[tableTag].HasTag() { // Only in a condition does that name always stand for the table.
+		shown = series.Tag(tableTag)
 	}
-	c.addColumns(table, series, fields, in.aux...)
+	if in.field != nil {
+		c.addColumns(shown, series, fields, *in.field)
+	}
+	c.addColumns(shown, series, fields, in.aux...)
 	c.selected = len(c.columns)
 	c.addColumns(table, series, fields, in.filter.test.refs...)
 	return c

@@ -83,6 +83,9 @@ func (s *selection) answer(ctx context.Context, p *plan, l layout) error {
 	release := sync.OnceFunc(s.scratch())
 	defer release()
 	err := s.readToGive(ctx, p)
+	if err == nil && s.out.takesTurns() && (s.divisible || s.hasShares(p)) {
+		err = s.payAhead()
+	}
 	// Parts take longer, so they are the last resort of an answer whose rows must all be held anyway.
 	outgrewMemory := divisible && len(p.calls) > 0 && model.ReasonOf(err) == model.Overloaded &&
 		slices.ContainsFunc(p.reads, func(r *read) bool { return !r.inputs[0].aggregated })
@@ -97,6 +100,17 @@ func (s *selection) answer(ctx context.Context, p *plan, l layout) error {
 		return err
 	}
 	return s.giveUniformly(p, l, p.foundNames(), func(out rowSink) error { return s.giveRows(p, out) })
+}
+
+// payAhead takes the memory in which a table that was read at once is encoded. A read that leaves too little must be made in parts.
+func (s *selection) payAhead() error {
+	const textPerByte = 3
+	bytes := max(min(textPerByte*s.snapshot.Held(), s.out.encodingBytes())-int64(s.out.body.credit), 0)
+	if !s.out.body.held.Grow(bytes) {
+		return query.ErrPartTooLarge
+	}
+	s.out.body.credit += int(bytes)
+	return nil
 }
 
 // scratch returns a function that gives back all memory that is held from now on.

@@ -39,6 +39,8 @@ type Snapshot struct {
 	mu sync.Mutex
 	// kept counts the memory that the request holds until it ends.
 	kept answerSize
+	// marked is what it held at the Marks that are open.
+	marked int64
 }
 
 // Selector picks the points of a table.
@@ -146,10 +148,10 @@ func (s *Snapshot) EndTurn() {
 // dropped, and nothing else may use the snapshot meanwhile.
 func (s *Snapshot) Mark() (release func()) {
 	earlier := s.kept
-	s.kept = answerSize{held: s.service.memory.Empty()}
+	s.kept, s.marked = answerSize{held: s.service.memory.Empty()}, s.marked+earlier.held.Bytes()
 	return func() {
 		s.kept.held.Release()
-		s.kept = earlier
+		s.kept, s.marked = earlier, s.marked-earlier.held.Bytes()
 	}
 }
 
@@ -188,10 +190,15 @@ func (s *Snapshot) reserve(waiting context.Context, bytes int64) (model.Reservat
 	return held, err
 }
 
-func (s *Snapshot) isInItsOwnWay(bytes int64) bool {
+// Held returns the memory that it has counted.
+func (s *Snapshot) Held() int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	own := s.kept.held.Bytes()
+	return s.marked + s.kept.held.Bytes()
+}
+
+func (s *Snapshot) isInItsOwnWay(bytes int64) bool {
+	own := s.Held()
 	return own > 0 && own+bytes > s.service.memoryForReads()
 }
 

@@ -87,3 +87,23 @@ func TestAnExportDoesNotWaitForItsOwnMemory(t *testing.T) {
 		}
 	})
 }
+
+func TestMemoryFromBeforeAMarkIsInItsOwnWayToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newFakeNode()
+		n.Budget = budget.New(budget.Config{Role: model.Reader, Heap: 64 << 20})
+		n.MustLoad(t, "m f=1 1")
+		snapshot, err := New(n, n).Snapshot(t.Context(), model.Freshness{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer snapshot.Close()
+		for snapshot.Grow(answerStep) == nil {
+			synctest.Wait()
+		}
+		defer snapshot.Mark()()
+		if _, err := snapshot.Points(t.Context(), Selector{Table: "m", Span: model.AllTime(), Fields: []string{"f"}}); !IsTooLarge(err) {
+			t.Errorf("it got %v", err)
+		}
+	})
+}
