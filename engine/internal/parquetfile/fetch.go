@@ -12,6 +12,13 @@ func (g *Group) Missing() (bytes int64) {
 		return g.file.object.missing(g.adoptedRanges())
 	}
 	g.findStrips()
+	for _, r := range g.others {
+		bytes += r.end - r.start
+	}
+	return bytes + g.missingOfWanted()
+}
+
+func (g *Group) missingOfWanted() (bytes int64) {
 	for i, position := range g.wanted {
 		if r := g.chunks[position].bytes; r.start < g.file.object.tail.offset && !g.hasStrip(i) {
 			bytes += max(r.end-r.start, 1)
@@ -29,6 +36,26 @@ func (g *Group) findStrips() {
 	for i, position := range g.wanted {
 		g.strips[i] = g.file.shelf.Strip(g.chunks[position].bytes.start)
 	}
+	if g.picking != nil && !g.file.byField && g.fetches.Load() == 1 && g.missingOfWanted() > 0 && g.file.shelf.IsRoomy() {
+		g.others = g.otherFields()
+	}
+}
+
+// otherFields returns the chunks that the same read of any other field would have to fetch, if those are small in all.
+// Rules ask for one field after another, so at its second request a group is taken whole.
+func (g *Group) otherFields() (chunks []byteRange) {
+	anyField, bytes := g.only, int64(0)
+	anyField.Fields = nil
+	for position, c := range g.file.columns {
+		r := g.chunks[position].bytes
+		if !anyField.wants(c) || g.only.wants(c) || r.start == r.end || r.start >= g.file.object.tail.offset || g.file.shelf.Strip(r.start) != nil {
+			continue
+		}
+		if chunks, bytes = append(chunks, r), bytes+r.end-r.start; bytes > TailBytes {
+			return nil
+		}
+	}
+	return chunks
 }
 
 func (g *Group) hasStrip(wanted int) bool { return g.strips != nil && g.strips[wanted] != nil }
@@ -49,7 +76,10 @@ func FetchTogether(ctx context.Context, groups []*Group) error {
 	}
 	var ranges []byteRange
 	for _, g := range groups {
-		g.findStrips()
+		if g.findStrips(); g.picking != nil && g.missingOfWanted() > 0 {
+			g.fetches.Add(1)
+		}
+		ranges = append(ranges, g.others...)
 		for i, position := range g.wanted {
 			if !g.hasStrip(i) {
 				ranges = append(ranges, g.chunks[position].bytes)
@@ -74,6 +104,9 @@ func compareRanges(a, b byteRange) int {
 // take asks for the extent of each wanted column that has no strip.
 func (g *Group) take(extentOf func(byteRange) extent) (err error) {
 	defer recoverDamage(&err)
+	for _, chunk := range g.others {
+		g.file.shelf.Keep(g.file.stripOf(chunk, extentOf(chunk)))
+	}
 	g.extents = make([]extent, len(g.wanted))
 	for i, position := range g.wanted {
 		if !g.hasStrip(i) {

@@ -21,6 +21,8 @@ type rowGroup struct {
 	chunks []chunk // by column
 	// directory is nil in a file that is adopted or packed.
 	directory *atomic.Pointer[directory]
+	// fetches counts the reads of a few series that have needed a request for it. It is nil as the directory is.
+	fetches *atomic.Int32
 }
 
 type chunk struct {

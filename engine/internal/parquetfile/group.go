@@ -76,7 +76,9 @@ type Group struct {
 	wanted  []int
 	extents []extent
 	// strips has one for each of those too, if the file has a shelf. They are nil until they are found there or fetched.
-	strips  []*Strip
+	strips []*Strip
+	// others has the chunks of further fields that are fetched only for the shelf.
+	others  []byteRange
 	adopted *adoptedGroup
 	// picking is set if only some of its series are read.
 	picking *picking

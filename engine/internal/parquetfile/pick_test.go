@@ -27,6 +27,8 @@ func (s *mapShelf) Keep(strip *Strip) {
 	}
 }
 
+func (s *mapShelf) IsRoomy() bool { return !s.full }
+
 func (s *mapShelf) GrowStrip(_ *Strip, bytes int64) bool { return s.GrowFooter(bytes) }
 
 func (s *mapShelf) GrowFooter(bytes int64) bool {

@@ -15,6 +15,8 @@ type Shelf interface {
 	Strip(offset int64) *Strip
 	// Keep offers a strip.
 	Keep(*Strip)
+	// IsRoomy reports whether it can keep what nobody has asked for, and drop nothing for that.
+	IsRoomy() bool
 	// GrowStrip asks for the memory of a decoded page, and GrowFooter for that of a directory.
 	GrowStrip(s *Strip, bytes int64) bool
 	GrowFooter(bytes int64) bool

@@ -140,6 +140,25 @@ func TestAFlushIsHeldOnceAndOnlyWhileItIsListed(t *testing.T) {
 	}
 }
 
+func TestASmallFileIsTakenWholeAtItsSecondMiss(t *testing.T) {
+	const fields = 30
+	n := newFakeNode()
+	n.MustLoad(t, noisyLines(fields, 3000))
+	n.Files[0].ID = model.NewIDAt(time.Now().Add(-2 * time.Minute)) // A new file is fetched whole at once.
+	var reads atomic.Int64
+	s := New(n, enginetest.Counting(n, &reads))
+	for field := range fields {
+		selector := Selector{Table: "m", Span: model.AllTime(), Fields: []string{fmt.Sprint("f", field)}, Tags: map[string][]string{"meter": {"1"}}}
+		got, want := aggregated(t, s, selector, Aggregation{Needs: Sums}), aggregated(t, New(n, n), selector, Aggregation{Needs: Sums})
+		if !sameTotals(got[0].Fields[0], want[0].Fields[0]) {
+			t.Errorf("field %d has other values", field)
+		}
+	}
+	if reads.Load() > 6 {
+		t.Errorf("%d fields took %d requests", fields, reads.Load())
+	}
+}
+
 // The cache has room for the table's files three times over. Each question is about one of them.
 func TestFilesThatFitTheCacheAreFetchedOnce(t *testing.T) {
 	const files, fields, meters, times = 6, 12, 4, 2000

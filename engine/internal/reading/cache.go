@@ -223,6 +223,13 @@ func (c *Cache) Size() int64 {
 	return c.trim()
 }
 
+func (c *Cache) isUnderHalfFull() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	allowed := c.trim()
+	return c.bytes < allowed/2
+}
+
 // trim drops entries until the budget allows the rest, and returns what that allows. It needs the lock.
 func (c *Cache) trim() (allowed int64) {
 	for allowed = c.account.Hold(c.bytes); c.bytes > allowed; allowed = c.account.Hold(c.bytes) {
