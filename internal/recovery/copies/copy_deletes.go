@@ -146,15 +146,16 @@ func (s Source) isOfNamesake(now *state.View, erasure *logpb.Erasure, ended map[
 		return drop == nil || drop.Index > d.Index || tables.FinalIndex(drop) > tables.FinalIndex(d)
 	}
 	return !slices.ContainsFunc(s.Tables, livedOn) && !slices.ContainsFunc(erasure.Parts, func(part *logpb.Erasure_Part) bool { return livedOn(part.Table) }) &&
-		slices.ContainsFunc(erasure.Parts, func(part *logpb.Erasure_Part) bool { return metNewRows(now, erasure.Delete, part, ended[part.Table]) })
+		slices.ContainsFunc(erasure.Parts, func(part *logpb.Erasure_Part) bool { return metNewRows(now, erasure, part, ended[part.Table]) })
 }
 
 // metNewRows reports whether a delete is shown to have found rows that came after a drop. Otherwise it was meant for the dropped ones.
-func metNewRows(now *state.View, d *logpb.RowDelete, part *logpb.Erasure_Part, drop *logpb.RowDelete) bool {
-	if part.Files > 0 && tables.FinalIndex(drop) < d.Index {
-		return true
+func metNewRows(now *state.View, erasure *logpb.Erasure, part *logpb.Erasure_Part, drop *logpb.RowDelete) bool {
+	d := erasure.Delete
+	if tables.FinalIndex(drop) < d.Index && (part.Rows > 0 || erasure.Finished != 0) {
+		return part.Rows > 0
 	}
-	for file := range now.Files(model.Selection{Table: part.Table, Span: model.AllTime()}) {
+	for file := range now.Files(model.Selection{Table: part.Table, Span: spans.Of(d)}) {
 		if file.Seen() >= drop.Index && file.Seen() < d.Index {
 			return true
 		}

@@ -40,10 +40,11 @@ func TestACopyRepeatsADeleteFromANamesakeOnlyIfThatMayHaveItsRows(t *testing.T) 
 		refill  func(ruin)
 		repeats int
 	}{
-		"is written":  {func(r ruin) { r.save(t, at(2)) }, 0},
-		"has no row":  {func(ruin) {}, 1},
-		"is a copy":   {func(r ruin) { r.copyInto(t, "wind", "wind") }, 1},
-		"has adopted": {func(r ruin) { r.adopt(t, "first") }, 1},
+		"is written":                {func(r ruin) { r.save(t, at(2)) }, 0},
+		"has a row at another time": {func(r ruin) { r.save(t, at(2*hour)) }, 1},
+		"has no row":                {func(ruin) {}, 1},
+		"is a copy":                 {func(r ruin) { r.copyInto(t, "wind", "wind") }, 1},
+		"has adopted":               {func(r ruin) { r.adopt(t, "first") }, 1},
 	} {
 		r := newRuin(t)
 		r.save(t, at(1))
