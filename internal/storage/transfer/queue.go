@@ -236,6 +236,7 @@ func (q *queue) grant(now time.Time, t *ticket) {
 	f, l := t.flow, t.flow.lane
 	t.granted, t.crowded, t.beside, t.alone = true, !q.hasRoom(f), l.inFlight, f.inFlight == 0
 	t.sent = now
+	l.window.send(now, l.inFlight)
 	f.inFlight, l.inFlight, q.inFlight = f.inFlight+1, l.inFlight+1, q.inFlight+1
 	if f.unlink(t); f.turn != nil {
 		l.turns.MoveToBack(f.turn)

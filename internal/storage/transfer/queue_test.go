@@ -184,3 +184,16 @@ func TestMaintenanceUsesAStoreThatIsSlowButLarge(t *testing.T) {
 		all(t, 3000, 25*time.Second, func(ctx context.Context, _ int) error { return read(ctx, store, "data/file") })
 	})
 }
+
+func TestABacklogThatResumesAfterALullBeginsWithFewRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := answering(func(int64) (time.Duration, error) { return 300 * time.Millisecond, nil })
+		store := s.behind(plenty).As(transfer.Maintenance)
+		all(t, 4000, time.Minute, func(ctx context.Context, _ int) error { return read(ctx, store, "data/file") })
+		time.Sleep(7 * time.Second)
+		background(t, 4000, read, store, "data/file")
+		if synctest.Wait(); s.most.Load() < 400 || s.open.Load() > 48 {
+			t.Errorf("%d requests were open at once before the lull, and %d are after it", s.most.Load(), s.open.Load())
+		}
+	})
+}

@@ -7,6 +7,8 @@ const (
 	// An answer is prompt within promptSlack of the usual time and a half, and late from lateSlack past twice that time.
 	promptSlack = 100 * time.Millisecond
 	lateSlack   = 500 * time.Millisecond
+	// A window that has hardly been used for restartAfter has lost most of its connections.
+	restartAfter = 2 * time.Second
 )
 
 // window bounds the requests of maintenance that are under way. A small store may queue requests where a large one
@@ -18,6 +20,19 @@ type window struct {
 	size int
 	// unloaded is the usual time of the requests that were sent beside few others.
 	unloaded time.Duration
+	// used is when a third of it last was.
+	used time.Time
+}
+
+// send takes a request that goes beside so many others. After a lull the window begins anew, as TCP's does. A backlog would
+// otherwise open hundreds of connections at once, behind which the live windows' and the gate's would wait to be accepted.
+func (w *window) send(now time.Time, beside int) {
+	if beside < w.size/3 && now.Sub(w.used) > restartAfter {
+		w.size = min(w.size, max(firstWindow, 3*beside))
+	}
+	if beside >= w.size/3 {
+		w.used = now
+	}
 }
 
 // answer takes the time of a request that was sent beside so many others. It was alone if none was its table's.
