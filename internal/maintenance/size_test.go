@@ -195,7 +195,7 @@ func TestABacklogOfSmallWindowsRunsAsWideAsAnExecutorThatCannotGrowAllows(t *tes
 					}
 					return nil
 				}})
-				c.until("the backlog", within, func() bool { return c.late("raw", jobs.Rollup) == 0 })
+				c.until("the backlog", within, func() bool { return len(c.runs(jobs.Rollup)) == windows })
 				c.equal("setbacks", len(c.setbacks()), 0)
 			})
 		})
