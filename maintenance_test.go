@@ -46,6 +46,7 @@ type maintained struct {
 	*client.Client
 	t      *testing.T
 	bucket string
+	nodes  []*keelson.Node
 }
 
 // startMaintained runs the writers w0, w1 and so on, one for each executor.
@@ -72,7 +73,7 @@ func startMaintained(t *testing.T, executors ...model.Executor) maintained {
 		Id: model.NewID().String(), Table: "wind", Into: "sums", Window: durationpb.New(time.Second),
 	}))
 	check(err)
-	return maintained{c, t, location}
+	return maintained{c, t, location, nodes}
 }
 
 func (m maintained) transfer(to string) {
@@ -163,4 +164,63 @@ func TestAStuckExecutorCallStopsNoLaterTerm(t *testing.T) {
 	m.add("other", time.Now())
 	m.add("wind", time.Now().Add(-time.Minute))
 	m.until("retention and both rollups", func() bool { return len(m.rows("other")) == 0 && len(m.rows("sums")) == 2 })
+}
+
+// laborious is a model.Folder, and its own fold. It sums each file on a core, which it holds for as long as work is locked.
+type laborious struct {
+	counting
+	cores  model.Cores
+	work   *sync.RWMutex
+	summed atomic.Bool
+}
+
+func (x *laborious) BeginFold(model.RollupTask) model.Fold { return x }
+func (*laborious) Replace(_, _ []model.File)               {}
+func (*laborious) Size() int64                             { return 1 }
+
+func (*laborious) Finish(context.Context, model.Objects, model.RollupTask, model.Sink) error {
+	return model.ErrTooLarge
+}
+
+func (x *laborious) Add(ctx context.Context, _ model.Objects, _ ...model.File) error {
+	release, err := x.cores.Acquire(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
+	x.work.RLock()
+	defer x.work.RUnlock()
+	x.summed.Store(true)
+	return nil
+}
+
+func TestWhileTheLeadersFoldLacksTheCoresEveryWriterTakesFewPointsAndStatusSaysSo(t *testing.T) {
+	need.Long(t)
+	var work sync.RWMutex
+	executors := []*laborious{{work: &work}, {work: &work}, {work: &work}}
+	m := startMaintained(t, executors[0], executors[1], executors[2])
+	for i, node := range m.nodes {
+		executors[i].cores = node.Resources().Cores(model.RollupWork)
+	}
+	_, err := m.Maintenance.SetRollup(t.Context(), connect.NewRequest(&api.SetRollupRequest{
+		Id: model.NewID().String(), Table: "busy", Into: "busy_sums", Window: durationpb.New(365 * 24 * time.Hour),
+	}))
+	check(err)
+	m.until("every writer folds", func() bool {
+		m.add("busy", time.Now())
+		return !slices.ContainsFunc(executors, func(x *laborious) bool { return !x.summed.Load() })
+	})
+	work.Lock()
+	finish := sync.OnceFunc(work.Unlock)
+	defer finish()
+	m.add("busy", time.Now())
+	m.until("every writer takes few points", func() bool {
+		return !slices.ContainsFunc(m.nodes, func(node *keelson.Node) bool { return !node.RollupsLag() })
+	})
+	m.until("the status names it", func() bool {
+		status, err := m.Cluster.GetStatus(t.Context(), connect.NewRequest(&api.GetStatusRequest{}))
+		return err == nil && slices.ContainsFunc(status.Msg.Problems, func(p *api.Problem) bool { return strings.Contains(p.Message, "fall behind for want of cores") })
+	})
+	finish()
+	m.until("they take all again", func() bool { return !slices.ContainsFunc(m.nodes, (*keelson.Node).RollupsLag) })
 }

@@ -16,5 +16,18 @@ A parked job and a slow bucket run no such clock. A cold fold does, but each of 
 
 With a leader of one core and two idle followers, the latest window fell from 17.1 s to 4.5 s, in one run each. Of 6,310 attempts 1,715 were refused, where 34 of 4,734 had been.
 
+`keelson bench overload --readers 1 --store-delay 40ms --feed C --window 10s,30s --duration 60s --writer-cores 1 --times 2` then ran once for each build, with three writers on five cores of a busy machine.
+Every point was counted in both tiers. The last three builds have the other fixes of [revisions](bugs/late-posts-made-each-window-again-and-again.md) and [memory](bugs/late-windows-queued-for-unused-memory.md) too.
+
+| Build | Fits, million points a second | Saved, of that | From a window's last post until it is whole: median; worst, s | The modest sender's refusals | Elections |
+|---|---|---|---|---|---|
+| Before (8fd7eef8) | 2.0 | 80% | 44; 52 | 0 | 0 |
+| The room narrows (20d38bd4) | 1.6 | 111% | 8.4; 9.7 | 81 | 0 |
+| Light senders are told apart, but count the flood's bytes | 1.8 | 70% | 13; 37 | 58 | 0 |
+| And recent revisions are timed | 1.5 | 147% | 11; 27 | 27 | 1 |
+
+So **the target of 5 s is missed on one core**. A window waits 3 s to be sure that it is quiet, and an addition of over a million late points then took 2 to 9 s, or up to 30 beside others.
+Single runs differ by more than the last three builds do. Light senders have since stopped counting the flood's bytes, which was not run here.
+
 **Cost.** Senders get 429 while the leader's rollups lag, and one that cannot go to another writer must wait. A pulse has three more fields.
 Nothing helps once the fold alone outgrows the leader, since more writers do not divide it. The cluster then takes only what that leader can sum.

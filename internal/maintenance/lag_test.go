@@ -21,7 +21,7 @@ func (n *node) worstLags(lasting time.Duration) (ofFolds, ofJobs time.Duration) 
 
 func TestALeaderThatIngestBuriesLagsOnceItsWindowIsLate(t *testing.T) {
 	scenario(t, func(c *cluster) {
-		leader := c.elect(func(n *node) { n.executor = computingOn(n, 500) })
+		leader := c.elect(func(n *node) { n.executor = computingOn(n, 50) })
 		for range 80 {
 			go func() {
 				for leader.compute(c.ctx, model.IngestWork, time.Second) == nil {

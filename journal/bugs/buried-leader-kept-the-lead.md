@@ -8,4 +8,4 @@
 
 **Fix.** [Rollups come before ingest](../rollups-before-ingest.md), which has the figures and the cost.
 
-**Tests.** `TestALeaderThatIngestBuriesLagsOnceItsWindowIsLate`, `TestAFoldLagsOnlyIfItLosesGroundAtTheCores`, `TestWhileRollupsLagAFloodGivesWayAndALightSenderDoesNot`, `TestLaggingFoldsMoveTheLeadOnlyToAnHeirThatKeepsUp`.
+**Tests.** `TestWhileTheLeadersFoldLacksTheCoresEveryWriterTakesFewPointsAndStatusSaysSo` on real nodes, and `TestALeaderThatIngestBuriesLagsOnceItsWindowIsLate`, `TestAFoldLagsOnlyIfItLosesGroundAtTheCores`, `TestWhileRollupsLagAFloodGivesWayAndALightSenderDoesNot`, `TestLaggingFoldsMoveTheLeadOnlyToAnHeirThatKeepsUp`.

@@ -36,7 +36,7 @@ The case ran on three cores of a machine with a load of 25 to 140, through its o
 
 ## The queue at the proxy
 
-**This is open, and the case still fails in some runs.** A tester (a model) had guessed that the backlog fills the case's proxy, and that is the second cause.
+**This made the case fail in some runs, until [the fix below](#the-burst-after-the-outage).** A tester (a model) had guessed that the backlog fills the case's proxy, and that is the second cause.
 After the fix, a live read waited at most 0.23 s in the node, and up to 7.9 s for the proxy. Copies of those same reads were often answered in 0.4 s, and the writes of the head, which wait in no line of the node's, timed out.
 The proxy has a thread for each connection, under one lock. One look at it found 417 threads, and 114 connections that it had yet to accept.
 
@@ -45,3 +45,20 @@ A cure would count the requests that are still unanswered, and yet not shrink th
 To let the limit grow only while the table's unanswered requests are young was tried, and left a queue of over four minutes in the test. A likely cause is that a copy which finds an open connection ends its original before that has been accepted, so none of them ever grows old.
 
 **Test.** `TestABacklogLeavesNoLongQueueAtAStoreThatIsSlowToAcceptConnections`, expected to fail. It asserts the length of the queue, because whether one live window meets that queue is chance: it took from 3 to 68 s there.
+
+## The burst after the outage
+
+**Cause.** A trace of the limit showed where the case's queue comes from. The outage ends the backlog's requests and their connections, but the limit stays at 1,024. So the first moment afterwards opens 512 connections, and the live windows' wait behind those.
+
+**Fix.** Once under a third of the limit has been used for 2 s, it begins again from what is in use, as TCP's window does. The live reads then go with the first 48.
+
+| Two cores, in turn, seconds until the windows had landed | Before | After |
+|---|---|---|
+| On a calm machine | 1.6, 1.7, 1.8, 1.9 | Not run |
+| Beside a load of about 150 | 4.4, **15.7**, **14.1**, **13.8**; later 3.2, 1.9 | 1.1, 1.5, 1.0, 1.6; later 1.0, 1.1 |
+
+**Cost.** A backlog that resumes takes about eight round trips to reach its width again.
+
+**Test.** `TestABacklogThatResumesAfterALullBeginsWithFewRequests`.
+
+**Left.** A store that accepts only a few connections a second still gets a long queue as the limit grows, so the expected failure stays. To shrink the limit for unanswered requests beside prompt ones was weighed and not built: a store with one ailing machine looks the same.

@@ -19,7 +19,13 @@ type offeredWrite struct {
 	bytes int64
 }
 
+// add takes a write that states no length to be as large as its sender's last. It is added again once it has arrived.
 func (o *offers) add(from sender, bytes int64) {
+	for age := 1; age <= len(o.latest) && bytes == requestBytes; age++ {
+		if earlier := o.latest[(o.next-age+len(o.latest))%len(o.latest)]; earlier.from == from {
+			bytes = earlier.bytes
+		}
+	}
 	o.latest[o.next], o.next = offeredWrite{from, bytes}, (o.next+1)%len(o.latest)
 }
 

@@ -87,9 +87,6 @@ func newRoom(cores model.Cores, rollupsLag func() bool) *room {
 func (r *room) admit(from sender, announced int64) (*ticket, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.offers.add(from, announced); r.rollupsLag() && r.givesWay(from) {
-		return nil, errRollupsLag
-	}
 	t := &ticket{room: r, sender: from}
 	if err := r.seat(t, announced); err != nil {
 		return nil, err
@@ -116,6 +113,9 @@ func (t *ticket) arrive(bytes int64) error {
 
 // seat may give up the lock for a while.
 func (r *room) seat(t *ticket, bytes int64) error {
+	if r.offers.add(t.sender, bytes); r.rollupsLag() && r.givesWay(t.sender) {
+		return errRollupsLag
+	}
 	if now := time.Now(); r.bound.holds(now) && len(r.senders) == 0 && now.Sub(r.left) > turnMemory {
 		r.awake = now.Add(wakingTime)
 	}

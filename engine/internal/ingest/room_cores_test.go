@@ -130,3 +130,27 @@ func TestWhileRollupsLagAFloodGivesWayAndALightSenderDoesNot(t *testing.T) {
 		}
 	})
 }
+
+func TestAFloodThatStatesNoLengthGivesWayToRollupsLikeAnyOther(t *testing.T) {
+	const flood, light, large = 1, 2, 1 << 20
+	lags := false
+	r := newRoom(budget.New(budget.Config{}).Cores(model.IngestWork), func() bool { return lags })
+	chunked := func() error {
+		admitted, err := r.admit(flood, requestBytes)
+		if err != nil {
+			return err
+		}
+		return admitted.arrive(large)
+	}
+	if err := chunked(); err != nil {
+		t.Fatal(err)
+	}
+	lags = true
+	for range 200 {
+		admitted, err := r.admit(light, large/50)
+		if err != nil || chunked() == nil {
+			t.Fatalf("the light sender gets %v, or the flood is let in", err)
+		}
+		admitted.end(true)
+	}
+}
