@@ -41,12 +41,12 @@ func TestOneVeryLongChangeHoldsUpNoOther(t *testing.T) {
 	known.Bug(t, late, "no other change was saved")
 }
 
-// After the handover a change may wait for two calls to the ledger. That is late in about one seed of four.
+// After the handover a change may wait for two calls to the ledger. That is late in only some seeds, so they go on until one is.
 func TestAStopDelaysNoChangeByMoreThanAHandover(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
 	var worst time.Duration
-	for seed := range uint64(16) {
+	for seed := uint64(0); seed < 16 || seed < 200 && worst <= promptly; seed++ {
 		s := sim.Start(t, sim.Config{Writers: 3, Seed: seed})
 		leader, followers := s.Writers()
 		all(s, func(n *sim.Node) { n.BucketLatency = 10 * ms })

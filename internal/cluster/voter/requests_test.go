@@ -108,13 +108,21 @@ func TestChangesAndReadsThatArriveTogetherShareTheirMessages(t *testing.T) {
 func TestTheLeaderSendsNoMoreForMoreReaders(t *testing.T) {
 	s, leader, _ := start(t, writers(3))
 	sentInTenSeconds := func() (sent int) {
-		s.Intercept = func(from, _ *sim.Node, _ proto.Message) bool {
-			if from == leader {
-				sent++
+		// The timer's heartbeats fill the gaps between those that confirm reads, or repeat them. So their number goes by how the writers' turns fall.
+		timed, confirming := 0, map[string]bool{}
+		s.Intercept = func(from, to *sim.Node, message proto.Message) bool {
+			m, _ := message.(*raftpb.Message)
+			switch round := to.Name + string(m.GetContext()); {
+			case from != leader:
+			case m.GetType() == raftpb.MsgHeartbeat && (len(m.GetContext()) == 0 || confirming[round]):
+				timed++
+			default:
+				sent, confirming[round] = sent+1, true
 			}
 			return false
 		}
 		s.Run(10 * time.Second)
+		atMost(t, "the timer's heartbeats to two followers", timed, 2*int(10*time.Second/timers.Heartbeat))
 		return sent
 	}
 	alone := sentInTenSeconds()
