@@ -24,6 +24,8 @@ Five of those seven terms are handovers of a leader that had lost over 30% of it
 The longer wait alone only moves the storm to longer pauses. The remembered one alone lets every busy host cost an election or two. **Both ship.**
 `--min-silence 40ms` gives the third row, so that needs no patch. On real processes, twenty pauses of 200 ms now cost no election.
 
+At first only those learned who had given the leader up themselves, so one run in about 150 had a third election. A voter now gives up a silent leader when it is asked for its vote.
+
 The second rule replaced one by which a follower learned from its own pauses.
 
 ## The cost

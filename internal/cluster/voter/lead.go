@@ -79,10 +79,7 @@ func (c *Core) act(actions []lead.Action) bool {
 	for _, a := range actions {
 		switch a.Verb {
 		case lead.GiveUp:
-			if p := c.peers.byID[c.lead]; p != nil {
-				p.givenUp, p.givenUpIn = true, c.term()
-			}
-			c.forgetLeader(lead.ReasonSilence)
+			c.giveUp()
 		case lead.Stand:
 			c.stand()
 		case lead.Pad:
@@ -125,6 +122,13 @@ func (c *Core) heardLeader(m *raftpb.Message) {
 	}
 	c.Lead.Heard(c.awake)
 	c.reason = lead.ReasonSilence
+}
+
+func (c *Core) giveUp() {
+	if p := c.peers.byID[c.lead]; p != nil {
+		p.givenUp, p.givenUpIn = true, c.term()
+	}
+	c.forgetLeader(lead.ReasonSilence)
 }
 
 func (c *Core) forgetLeader(reason string) {
@@ -210,6 +214,9 @@ func (c *Core) receiveCandidacy(m *raftpb.Message) {
 	if m.GetType() == raftpb.MsgVote {
 		// A majority has given up on the leader and the candidate's term has risen, so that leader is
 		// lost even if it has just spoken again. To ignore the vote would only cost another election.
+		if m.GetTerm() > term && c.leader() != nil && !c.speaking(c.lead) {
+			c.giveUp() // It was about to, and must learn from that silence as the others do.
+		}
 		c.enterTerm(m.GetTerm())
 		c.opposed = max(c.opposed, m.GetTerm())
 		if c.votedElsewhere(m) {

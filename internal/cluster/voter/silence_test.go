@@ -3,11 +3,14 @@ package voter_test
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/internal/timers"
@@ -62,6 +65,27 @@ func TestPausesThatFollowTheLeadSoonCostNoTerm(t *testing.T) {
 			})
 		}
 	}
+}
+
+// One follower's wait is cut short by the others' ballot each time.
+func TestAVoterThatHadNotGivenUpItsLeaderLearnsFromThePauseToo(t *testing.T) {
+	s, _, followers := start(t, writers(5))
+	late := slices.MaxFunc(followers, func(a, b *sim.Node) int { return cmp.Compare(a.ID(), b.ID()) })
+	for range 2 {
+		late.Pause()
+		s.After(150*ms, late.Resume)
+		s.Run(10 * ms)
+		pauseFor(s, s.Leader(), 500*ms)
+	}
+	var asked time.Duration
+	s.Intercept = func(from, _ *sim.Node, m proto.Message) bool {
+		if pulse, ok := m.(*peerpb.Pulse); ok && from == late {
+			asked = time.Duration(pulse.GetPatience())
+		}
+		return false
+	}
+	s.Run(pulseAndAnswer)
+	atMost(t, "the pause, against the wait that it asks for", 500*ms, asked)
 }
 
 // No wait would have outlasted these, so they are no reason for a longer one.
