@@ -185,7 +185,8 @@ func TestAnOldClusterStopsOnceItCanBeReachedAfterAPromotionWithALoss(t *testing.
 	for _, mirrorRuns := range []bool{true, false} {
 		atSite(t, func(s *site) {
 			cfg, primary := s.keep(s.south(), s.north()), &severable{Store: s.from}
-			cfg.Primary.Store = primary
+			standby := &severable{Store: cfg.Standby.Store}
+			cfg.Primary.Store, cfg.Standby.Store = primary, standby
 			ended := make(chan error)
 			run := func() { ended <- s.mirrorFor(cfg, 2*time.Hour) }
 			if mirrorRuns {
@@ -195,8 +196,11 @@ func TestAnOldClusterStopsOnceItCanBeReachedAfterAPromotionWithALoss(t *testing.
 			primary.isLost.Store(true)
 			outcome := must(s.promote(cfg, true))
 			if !mirrorRuns {
+				s.startOn(s.north()).restore(s.north(), restore.Request{})
 				go run()
 			}
+			time.Sleep(time.Minute)
+			standby.isLost.Store(true)
 			time.Sleep(time.Hour)
 			primary.isLost.Store(false)
 			time.Sleep(time.Second)

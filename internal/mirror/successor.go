@@ -24,37 +24,49 @@ const (
 
 // tellOfPromotion returns once the old cluster has been told of one, or needs no telling.
 func (c Config) tellOfPromotion(ctx context.Context) {
-	var said notice
-	for began := c.Runtime.Now(); ; {
-		successor, isUnderWay, err := c.findSuccessor(ctx)
-		if successor != (discovery.Successor{}) {
-			said.warn(ctx, c.Logger, "the standby has been promoted without the rest, so the mirror ends once it has told the old cluster to take no more writes")
-			if err = c.tell(ctx, successor); err == nil {
-				return
-			}
-		} else if err == nil && !isUnderWay || c.Runtime.Now().Sub(began) >= promotionPatience {
-			return
-		}
+	successor := c.awaitSuccessor(ctx)
+	if successor == (discovery.Successor{}) {
+		return
+	}
+	c.Logger.Warn("the standby has been promoted without the rest, so the mirror ends once it has told the old cluster to take no more writes")
+	for c.tell(ctx, successor) != nil {
 		if c.Runtime.Sleep(ctx, tellPause) != nil {
 			return
 		}
 	}
 }
 
-// findSuccessor returns the zero value unless the standby has taken the cluster's place with a loss.
-func (c Config) findSuccessor(ctx context.Context) (_ discovery.Successor, isUnderWay bool, _ error) {
+// awaitSuccessor is findSuccessor, once any promotion has ended or has been given up.
+func (c Config) awaitSuccessor(ctx context.Context) discovery.Successor {
+	for began := c.Runtime.Now(); ; {
+		successor, isUnderWay, err := c.findSuccessor(ctx)
+		if err == nil && !isUnderWay || c.Runtime.Now().Sub(began) >= promotionPatience || c.Runtime.Sleep(ctx, tellPause) != nil {
+			return successor
+		}
+	}
+}
+
+// findSuccessor returns the zero value unless the standby has taken the cluster's place with a loss. It may have been restored since.
+func (c Config) findSuccessor(ctx context.Context) (none discovery.Successor, isUnderWay bool, _ error) {
 	claim, err := discovery.ReadClaim(ctx, c.Standby)
 	if errors.Is(err, bucket.ErrNotFound) {
 		err = nil
 	}
 	if err != nil || claim.ID == "" || claim.IsStandby() {
-		return discovery.Successor{}, claim.Standby.Promoting, err
+		return none, claim.Standby.Promoting, err
 	}
-	report, err := past.Bucket{Runtime: c.Runtime, Store: c.Standby.Store, Place: c.Standby.Place}.ReadReport(ctx, claim.Epoch)
-	if report == nil || report.Lossless || report.MovedFrom != c.Primary.location() {
-		return discovery.Successor{}, false, err
+	for epoch := claim.Epoch; epoch > 1; epoch-- {
+		switch report, err := (past.Bucket{Runtime: c.Runtime, Store: c.Standby.Store, Place: c.Standby.Place}).ReadReport(ctx, epoch); {
+		case err != nil:
+			return none, false, err
+		case report == nil || !report.Copy:
+		case report.Lossless || report.MovedFrom != c.Primary.location():
+			return none, false, nil
+		default:
+			return discovery.Successor{Cluster: claim.ID, Location: c.Standby.location(), Index: report.Source.Index}, false, nil
+		}
 	}
-	return discovery.Successor{Cluster: claim.ID, Location: c.Standby.location(), Index: report.Source.Index}, false, nil
+	return none, false, nil
 }
 
 // tell leaves a bucket alone that no longer holds the cluster.

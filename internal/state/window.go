@@ -36,6 +36,14 @@ func undoWindow(settings roster.Settings, age time.Duration) time.Duration {
 // UndoWindow returns how long an order that is given now can be undone, from level 7.
 func (v *View) UndoWindow() time.Duration { return undoWindow(v.settings, v.age) }
 
+// WithUndoWindow is for the first state of an epoch. The orders that a function applies get at least some window.
+func (s *State) WithUndoWindow(window time.Duration, apply func()) {
+	own := s.settings.UndoWindow
+	s.settings.UndoWindow = max(own, window)
+	apply()
+	s.settings.UndoWindow = own
+}
+
 // UndoUntil returns a time, by the writers' clocks, before which an order will not be final.
 func (v *View) UndoUntil(order *logpb.Revocable) int64 {
 	// The deadline that was first given stands while it is about right, so that it does not waver with each tick.

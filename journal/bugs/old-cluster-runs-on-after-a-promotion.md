@@ -16,6 +16,8 @@
 
 **A gap in the fix.** A tester (a model) saw the old writers confirm writes for a second after each restart, since the first look came only then, and `status` stayed clean. A writer that starts with a standby now looks at once, and `status` names the promotion (`TestAClusterWhoseStandbyHasBeenPromotedTakesNoWriteAsItRestarts`).
 
+It also saw the mirror give up at one failed read of the standby, or once the new cluster had been restored. The mirror now keeps what it has found, and looks back through the restores.
+
 **Cost.** One request a second from each writer beside a standby. After such a promotion the mirror no longer ends by itself while the old bucket is away. A mirror's keys can stop writes until an operator removes the standby.
 
 **Limit.** While the two sides are cut off, nothing can tell the old one.

@@ -8,6 +8,8 @@
 
 **Fix.** It refuses and changes nothing, until the request names each such order with `--undo` or `--give-up`.
 
+**A twin.** A tester (a model) restored a backup from before the undo window was raised. The repeat got the backup's 5 s, with no refusal. From level 7 a repeat now gets the longest window of the old cluster's open orders (`TestARepeatedOrderKeepsItsWindowThoughTheBackupHadAShorterOne`).
+
 **What lost.** To keep the order hidden in a state of level 6 needs fields that the release of that level cannot read, and such a restore is the way back to it. To leave the order out by default would bring back rows that somebody wanted gone.
 
 **Cost.** One more flag, and a script that goes back to such a backup stops.

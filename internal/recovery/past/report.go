@@ -56,6 +56,8 @@ type Report struct {
 	Files    int   `json:"files"`
 	// EveryPoint is set if the restore is Lossless, and the bucket's objects bear that out: none is absent, and none Unaccounted.
 	EveryPoint bool `json:"everyPoint"`
+	// UndoWindow is that of the deletes which are repeated, and can still be undone.
+	UndoWindow time.Duration `json:"undoWindow,omitempty"`
 	// EveryCommit is set if the restore is Lossless, and has every plain commit that was confirmed. Enough logs have
 	// survived to show that, or the old cluster has taken up the announcement of a promotion.
 	EveryCommit bool `json:"everyCommit"`

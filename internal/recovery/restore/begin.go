@@ -37,7 +37,7 @@ func begin(r *past.Report, s *state.State, nonce uint64) error {
 			return fmt.Errorf("stop the sweep of %q: %w", prefix, err)
 		}
 	}
-	first.repeatAll(r.Deletes)
+	s.WithUndoWindow(r.UndoWindow, func() { first.repeatAll(r.Deletes) })
 	for _, rows := range r.Reloaded {
 		s.MarkGone(rows.Table, past.SpanOf(rows.From, rows.To))
 	}

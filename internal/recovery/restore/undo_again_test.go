@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
@@ -170,26 +171,43 @@ func TestACopyRepeatsNoDeleteThatItsBackupHides(t *testing.T) {
 	}
 }
 
+// afterAShorterWindow has a backup of some level and undo window, and then a mistake under the usual one.
+func afterAShorterWindow(t *testing.T, old level.Level, window time.Duration, err func(ruin) uint64) (_ ruin, _ restore.Request, mistake uint64) {
+	r := newRuinAt(t, old)
+	r.UndoWindow = window
+	r.Pass(time.Second)
+	r.save(t, at(1))
+	r.checkpoint(t)
+	backup := r.backUp(t)
+	r.Apply(state.EncodeRaise(level.Newest))
+	r.UndoWindow = undoWindow
+	r.Pass(0)
+	mistake = err(r.byMistake())
+	r.checkpoint(t)
+	return r, from(backup), mistake
+}
+
 func TestARestoreNamesTheHiddenOrdersThatItsSourceMakesFinal(t *testing.T) {
 	eachMistake(t, func(t *testing.T, err func(ruin) uint64) {
-		for _, old := range []level.Level{level.Six, level.Newest} {
-			r := newRuinAt(t, old)
-			r.UndoWindow = 0
-			r.save(t, at(1))
-			r.checkpoint(t)
-			backup := r.backUp(t)
-			r.Apply(state.EncodeRaise(level.Newest))
-			r.UndoWindow = undoWindow
-			r.Pass(0)
-			mistake := err(r.byMistake())
-			r.checkpoint(t)
-			request := from(backup)
-			refusedAsFinal(t, r, request, mistake)
-			request.GiveUp = []uint64{mistake}
+		r, request, mistake := afterAShorterWindow(t, level.Six, 0, err)
+		refusedAsFinal(t, r, request, mistake)
+		request.GiveUp = []uint64{mistake}
+		r = r.restore(t, request)
+		if r.shows(t); r.report.Deletes[0].Revocable || !strings.Contains(fmt.Sprint(r.report.Caveats), fmt.Sprint("index ", mistake)) {
+			t.Errorf("the report is %+v", r.report)
+		}
+	})
+}
+
+func TestARepeatedOrderKeepsItsWindowThoughTheBackupHadAShorterOne(t *testing.T) {
+	eachMistake(t, func(t *testing.T, err func(ruin) uint64) {
+		for _, window := range []time.Duration{0, time.Second} {
+			r, request, _ := afterAShorterWindow(t, level.Newest, window, err)
 			r = r.restore(t, request)
-			if r.shows(t); r.report.Deletes[0].Revocable || !strings.Contains(fmt.Sprint(r.report.Caveats), fmt.Sprint("index ", mistake)) {
-				t.Errorf("at level %d the report is %+v", old, r.report)
-			}
+			r.Pass(time.Second)
+			r.Pass(undoWindow / 2)
+			r.shows(t)
+			r.undo(t, r.report.Deletes[0].RepeatedAt).shows(t, 1)
 		}
 	})
 }

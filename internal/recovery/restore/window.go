@@ -2,6 +2,7 @@ package restore
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/recovery/past"
@@ -26,6 +27,7 @@ func (r *Restore) keepUndoWindows(undone map[uint64]bool) {
 			r.Final = append(r.Final, order.Index)
 		}
 	}
+	r.UndoWindow = p.longestUndoWindow()
 	for i := range r.Deletes {
 		d := &r.Deletes[i]
 		d.Revocable = open[d.ParsedID()] && r.hasUndoWindow()
@@ -38,7 +40,19 @@ func (r *Restore) keepUndoWindows(undone map[uint64]bool) {
 
 // hasUndoWindow reports whether an order that is repeated in the source can be undone.
 func (r *Restore) hasUndoWindow() bool {
-	return r.Level >= level.Seven && r.past.source.UndoWindow() > 0
+	return r.Level >= level.Seven && r.UndoWindow > 0
+}
+
+// longestUndoWindow returns the one that a repeated order gets. The source may be from before the setting was raised.
+func (p *aftermath) longestUndoWindow() time.Duration {
+	longest := p.source.UndoWindow()
+	if len(p.beyondLatest()) > 0 {
+		longest = max(longest, p.latest.UndoWindow())
+	}
+	for _, order := range p.latest.Jobs().Revocables() {
+		longest = max(longest, time.Duration(order.Window))
+	}
+	return longest
 }
 
 // undoCounts reports whether the last word on an order of the source is an undo. It takes the result of leaveOutUndone.
