@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
@@ -432,4 +433,14 @@ func TestTheDropOfAClearedRollupIsUndoneWithItsNewSetting(t *testing.T) {
 	p.must(p.retain("raw", day))
 	p.veil("raw", window)
 	known.Bug(t, p.undo(drop, again), "is the only record")
+}
+
+func TestTheTimeThatAnOrderWaitsToBeSavedIsNoPartOfItsUndoWindow(t *testing.T) {
+	p := withUndoWindow(t)
+	p.add("raw", p.minuteAgo(0))
+	archived := p.index()
+	drop := p.mistake(&logpb.Order{Table: "raw", Action: &logpb.Order_Drop{Drop: p.ID().Bytes()}})
+	p.Apply(state.Tick{Wall: p.Now, Settings: p.State.View().Settings(), ArchivedThrough: &archived}.Encode(p.State.Level()))
+	p.Pass(2 * p.UndoWindow)
+	p.must(p.undo(drop))
 }

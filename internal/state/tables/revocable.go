@@ -260,7 +260,8 @@ func (s *State) SetWindows(window time.Duration) {
 }
 
 // CountDown takes the cluster's age after a tick, and the last index that the archive has. An order's window begins with
-// the first tick after it, since that one has counted time from before.
+// the first tick that knows it as archived. The next one counts the time since that was proposed, and an earlier tick may have
+// waited for long to be saved along with the order. Level 7 takes the first tick after it.
 func (s *State) CountDown(age time.Duration, archived uint64, env jobs.Env) {
 	first := len(s.revocables)
 	for first > 0 && s.revocables[first-1].Due == 0 {
@@ -269,7 +270,7 @@ func (s *State) CountDown(age time.Duration, archived uint64, env jobs.Env) {
 	if first < len(s.revocables) {
 		s.revocables = slices.Clone(s.revocables)
 	}
-	for i := first; i < len(s.revocables); i++ {
+	for i := first; i < len(s.revocables) && (s.revocables[i].Index <= archived || s.asReleased()); i++ {
 		s.revocables[i] = proto.CloneOf(s.revocables[i])
 		s.revocables[i].Due = spans.Plus(int64(age), s.revocables[i].Window)
 		s.earliestDue = min(s.earliestDue, s.revocables[i].Due)
