@@ -22,4 +22,6 @@ It also saw the mirror give up at one failed read of the standby, or once the ne
 
 **Limit.** While the two sides are cut off, nothing can tell the old one.
 
+**Left.** The look at a restart races with the first write, and loses if that one read is slow or fails. To wait for it would stop plain commits in an outage of the bucket. The leader should put the word into the log, which was not built. `TestARestartedWriterThatCannotReadOfItsSuccessorConfirmsNothing` is expected to fail.
+
 **Test.** `TestAnOldClusterStopsOnceItCanBeReachedAfterAPromotionWithALoss`, `TestAClusterWhoseStandbyHasBeenPromotedTakesNoWriteUntilThatIsRemoved`.

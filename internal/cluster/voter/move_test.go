@@ -1,13 +1,16 @@
 package voter_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/storage/layout"
 )
 
 func TestPlainCommitsGoOnBesideAStandbyWhileTheArchiveIsDown(t *testing.T) {
@@ -91,4 +94,20 @@ func TestAClusterWhoseStandbyHasBeenPromotedTakesNoWriteAsItRestarts(t *testing.
 			t.Fatal("it confirms a commit")
 		}
 	}
+}
+
+func TestARestartedWriterThatCannotReadOfItsSuccessorConfirmsNothing(t *testing.T) {
+	s, leader, _ := start(t, writers(1))
+	s.Send(leader, s.NewStandby()).Succeeds(time.Second)
+	s.ReportPromotion()
+	s.Run(2 * time.Second)
+	leader.Crash()
+	leader.FailReads(layout.SuccessorKey)
+	leader.Start()
+	s.Run(5 * time.Second)
+	var wrong error
+	if s.Commit(leader).Wait().Err == nil {
+		wrong = errors.New("it confirms a commit")
+	}
+	known.Bug(t, wrong, "confirms a commit")
 }
