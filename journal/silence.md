@@ -34,6 +34,10 @@ The second rule replaced one by which a follower learned from its own pauses.
 - After two pauses of under 1.5 s, a real freeze costs up to 1.5 s, which halves every five minutes.
 - A pause of over 1.5 s still costs its election. A longer wait would not fit in the promised 10 s.
 
+One measurement speaks against the crash costing nothing. At 7 million points a second, the save gap through a crash was 220, 233 and 217 ms, where the last release had 112, 235 and 121. The delete gap was about 290 ms longer.
+Those builds differ in much else, and it was not traced. With 60 gateways on crowded cores, the medians of three crashes were 129 and 358 ms, 96 and 411 with a wait of 40 ms, and 106 and 537 for that release. There the closed connection showed every crash.
+If a very large process closes its connections late, the old wait may have hidden that.
+
 A test had demanded that twelve freezes which each end 100 ms after their failover lengthen no wait. Those are twelve pauses of half a second that follow the lead, so it demanded the storm.
 Its successor has freezes of 1.5 s, and the benchmark's freezes and partitions now last that long too.
 
