@@ -11,15 +11,17 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 )
 
-// Each minute has a file of its own, and a rollup does not record when in its window the minimum was.
+// Each minute is of another day and has a file of its own, and a rollup does not record when in its window the minimum was.
 func TestALoneMinimumReadsTheRawPointsOfOnlyItsOwnWindow(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
+	const pumps = 20
 	c := startCluster(t)
 	for minute := range 10 {
 		var lines []string
-		for second := range 60 {
-			lines = append(lines, fmt.Sprintf("pumps,pump=a bar=%d %d", (60*minute+second+250)%600, 24*3_600_000*minute+second*1000))
+		for i := range pumps * 30 {
+			second := i / pumps * 2
+			lines = append(lines, fmt.Sprintf("pumps,pump=p%d bar=%d %d", i%pumps, (60*minute+second+250)%600, 24*3_600_000*minute+second*1000))
 		}
 		c.write(lines...)
 	}
