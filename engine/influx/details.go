@@ -47,7 +47,7 @@ func (s *selection) chooseWindows(ctx context.Context, r *read) error {
 	}
 	r.lacksPoints = err != nil || s.snapshot.State().Lineage(r.table).Grain > 0
 	kept := !slices.ContainsFunc(selector.Fields, func(field string) bool { return !s.snapshot.KeepsDetail(r.table, field, kind) })
-	r.setAggregated(r.lacksPoints || kept && kind != points.Sketch)
+	r.setAggregated(r.lacksPoints || kept && kind != points.Sketch && !s.prefersPoints)
 	if r.lacksPoints && kind == points.Sketch {
 		s.out.warn("a percentile is within 1% of the true value, and has the time of no point, because points of the range have expired and remain only in a rollup")
 	}
@@ -69,7 +69,7 @@ func (s *selection) aggregateDetails(ctx context.Context, r *read, selector quer
 	if r.lacksPoints || model.ReasonOf(err) != query.Expired && !query.IsTooLarge(err) {
 		return err
 	}
-	r.members = nil
+	r.members, s.prefersPoints = nil, s.prefersPoints || query.IsTooLarge(err)
 	r.setAggregated(false)
 	return s.readPoints(ctx, r, selector)
 }

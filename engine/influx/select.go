@@ -29,6 +29,8 @@ type selection struct {
 	load      float64
 	presence  *presence
 	carry     *carry
+	// prefersPoints is set once details have taken too much memory, so that each part does not try them again.
+	prefersPoints bool
 	// moved is the refusal of the range and the step that were asked for, if others are answered.
 	moved error
 	// described is set once the answer has begun.

@@ -175,10 +175,13 @@ func (s *Snapshot) Grow(bytes int64) error {
 }
 
 // reserve waits for the memory of a read. If the request's own answer is in the way, only a shorter one can help.
-// A stream can go on in shorter parts, so it is told that at once.
+// A stream can go on in shorter parts, so it is told that at once. Any other first gives short queries the time to end.
 func (s *Snapshot) reserve(waiting context.Context, bytes int64) (model.Reservation, error) {
-	const moment = 10 * time.Millisecond
-	if s.streams.Load() && s.isInItsOwnWay(bytes) {
+	if s.isInItsOwnWay(bytes) {
+		moment := 500 * time.Millisecond
+		if s.streams.Load() {
+			moment = 10 * time.Millisecond
+		}
 		brief, cancel := cores.Patience(waiting, moment)
 		defer cancel()
 		waiting = brief

@@ -102,8 +102,9 @@ func TestMemoryFromBeforeAMarkIsInItsOwnWayToo(t *testing.T) {
 			synctest.Wait()
 		}
 		defer snapshot.Mark()()
-		if _, err := snapshot.Points(t.Context(), Selector{Table: "m", Span: model.AllTime(), Fields: []string{"f"}}); !IsTooLarge(err) {
-			t.Errorf("it got %v", err)
+		began := time.Now()
+		if _, err := snapshot.Points(t.Context(), Selector{Table: "m", Span: model.AllTime(), Fields: []string{"f"}}); !IsTooLarge(err) || time.Since(began) > time.Second {
+			t.Errorf("it got %v after %v", err, time.Since(began))
 		}
 	})
 }
