@@ -3,6 +3,7 @@ package budget
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -26,6 +27,9 @@ type scheduler struct {
 	// quota is nil unless the process has one. retry is set while tasks wait for time alone.
 	quota *quota
 	retry *time.Timer
+	// ofWrites is the time that writes had had by writesAt. Each part of it fades with the time constant writesMemory.
+	ofWrites time.Duration
+	writesAt time.Time
 }
 
 // queue implements model.Cores.
@@ -141,7 +145,23 @@ func (q *queue) release(took time.Duration) {
 	defer q.mu.Unlock()
 	q.held, q.busy = q.held-1, q.busy-1
 	q.used, q.served = q.used+took, q.served+took/time.Duration(q.weight)
+	if q.writes() {
+		q.ofWrites, q.writesAt = q.recentWrites()+took, time.Now()
+	}
 	q.dispatch()
+}
+
+const writesMemory = time.Second
+
+func (s *scheduler) recentWrites() time.Duration {
+	return time.Duration(float64(s.ofWrites) * math.Exp(-time.Since(s.writesAt).Seconds()/writesMemory.Seconds()))
+}
+
+// WritesCrowd reports whether writes have lately held a quarter of the cores. To refuse any fewer would hardly speed up other work.
+func (b *Budget) WritesCrowd() bool {
+	b.cores.mu.Lock()
+	defer b.cores.mu.Unlock()
+	return 4*b.cores.recentWrites() >= time.Duration(b.cores.size)*writesMemory
 }
 
 func (s *scheduler) dispatch() {

@@ -161,3 +161,29 @@ func TestAStandbyGivesWayToIngestUntilItLeads(t *testing.T) {
 		})
 	}
 }
+
+func TestWritesCrowdTheCoresOnlyWhileTheyHoldAQuarter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(Config{Cores: 2})
+		for _, step := range []struct {
+			work model.Work
+			// One core is held for so long in each 100 ms.
+			held   time.Duration
+			crowds bool
+		}{
+			{model.IngestWork, 30 * time.Millisecond, false},
+			{model.FlushWork, 70 * time.Millisecond, true},
+			{model.RollupWork, 100 * time.Millisecond, false},
+		} {
+			for range 30 {
+				release, _ := b.Cores(step.work).Acquire(t.Context())
+				time.Sleep(step.held)
+				release()
+				time.Sleep(100*time.Millisecond - step.held)
+			}
+			if b.WritesCrowd() != step.crowds {
+				t.Errorf("after %+v, that they crowd is %v", step, !step.crowds)
+			}
+		}
+	})
+}
