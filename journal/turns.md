@@ -43,3 +43,14 @@ These are from the tests, in simulated time, with a bucket of 40 ms.
 A leader must fail twice, so one whose long job fails late gives way one attempt after its first failure. To go by the first would move the lead for every chance failure of an executor.
 
 An upload that hangs cannot be told from a slow one. `trial-on-a-store-that-answers-early` demands that 8 s for 4 MB move nothing, so a small upload gets 6 s.
+
+## Lasting seeds
+
+There was time for far fewer than the 3,000 that were meant, on builds that kept changing.
+
+| Seeds | Failures |
+|---|---|
+| 300 from 910000000 | None |
+| 300 from 911000000 | At least one. The script dropped their numbers, and a second run ended at the first: 911000112, an undo that was refused too early. |
+| 911000112 again, on a later build | A rollup waited 44 s. The leader's executor hung, and it was cut off from the one sound writer. The writer between them was barred from the lead, since it had lately saved nothing and its full links could not show that they work. No fix was tried, as lifting that bar risks a leader that saves nothing. |
+| 500 from 920000000 | One: 920000536 wrote the ledger just over 6 times a second on a full link, which is a known issue. |

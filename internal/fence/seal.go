@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -14,15 +15,12 @@ import (
 // its age. A write that is stored later still makes an orphan, since its job is closed and its id is spent.
 const SealLife = 30 * 24 * time.Hour
 
-// SealFailure begins the text of each error of Seal. Followers know it by that, in a setback.
-const SealFailure = "seal "
-
 // Seal makes the bucket refuse every later write of a key. An object that is already there does
 // that just as well, and must be left alone: its job may have landed after all.
 func Seal(ctx context.Context, store bucket.Store, key string) (taken bool, err error) {
 	_, err = store.Create(ctx, key, nil)
 	if taken = errors.Is(err, bucket.ErrPrecondition); err != nil && !taken {
-		return false, fmt.Errorf("%s%s: %w", SealFailure, key, err)
+		return false, fmt.Errorf("%s%s: %w", jobs.SealFailure, key, err)
 	}
 	return taken, nil
 }

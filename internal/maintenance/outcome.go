@@ -143,13 +143,12 @@ func furtherChecks(view *state.View, s *logpb.Setback) []undone {
 // atUpload reports whether a job has failed at an upload, or at the seals that follow one.
 func atUpload(s *logpb.Setback) bool {
 	failure := strings.TrimPrefix(s.Failure, overduePrefix)
-	return strings.HasPrefix(failure, anUpload) || strings.HasPrefix(failure, fence.SealFailure)
+	return strings.HasPrefix(failure, anUpload) || strings.HasPrefix(failure, jobs.SealFailure)
 }
 
 // isRunning reports whether a job has only been held up, and may yet land.
 func isRunning(view *state.View, s *logpb.Setback) bool {
-	sealing := strings.HasPrefix(s.Failure, fence.SealFailure) || strings.Contains(s.Failure, "\n"+fence.SealFailure)
-	return view.Jobs().Job(s.Job.Id) != nil && !sealing
+	return view.Jobs().Job(s.Job.Id) != nil && !jobs.FailedToSeal(s)
 }
 
 func isOverdue(view *state.View, s *logpb.Setback) bool {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -125,5 +126,29 @@ func TestAKeyWhoseSealIsNeverAnsweredHoldsUpOnlyItsOwnWindow(t *testing.T) {
 		c.elect(onWrite(key, failWith(errLost)))
 		time.Sleep(time.Minute)
 		known.Bug(t, unless(len(c.files("other-sums")) == 1, "another table is not rolled up"), "another table is not rolled up")
+	})
+}
+
+func TestJobsThatCannotBeSealedLeaveRoomForOtherTables(t *testing.T) {
+	need.Long(t)
+	scenario(t, func(c *cluster) {
+		var tables []string
+		for i := range 20 {
+			tables = append(tables, fmt.Sprint("raw", i))
+			c.rollUp(tables[i], fmt.Sprint("refused", i), time.Second)
+		}
+		leader := c.elect(onWrite("data/refused", failWith(bucket.ErrBadRequest)))
+		for range 70 {
+			for _, table := range tables {
+				c.write(table, point(time.Since(epoch), "a", 1))
+			}
+			time.Sleep(time.Second)
+		}
+		c.dueWindow()
+		c.until("another table's rollup", 5*time.Second, func() bool { return aRollup.done(c) })
+		leader.set(healthy)
+		c.until("the refused windows", 2*time.Minute, func() bool {
+			return !slices.ContainsFunc(tables, func(table string) bool { return len(c.values("refused"+table[3:])) < 70 })
+		})
 	})
 }

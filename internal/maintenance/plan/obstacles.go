@@ -14,6 +14,14 @@ type obstacles struct {
 	known  map[*logpb.Job]*obstacle
 	// updates counts the calls of update.
 	updates uint64
+	// unsealed counts by lane the jobs that have failed, and stay open since their seals fail too. allUnsealed is the sum.
+	unsealed    map[string]int
+	allUnsealed int
+}
+
+// clogs reports whether a lane must wait for its seals. Each further job would stay open too, until the log took none of any table.
+func (o *obstacles) clogs(lane string) bool {
+	return o.unsealed[lane] >= laneJobs || o.unsealed[lane] > 0 && o.allUnsealed >= jobs.MaxOpen/4
 }
 
 type obstacle struct {
@@ -23,13 +31,14 @@ type obstacle struct {
 }
 
 func newObstacles() obstacles {
-	return obstacles{byLane: map[string][]*logpb.Job{}, known: map[*logpb.Job]*obstacle{}}
+	return obstacles{byLane: map[string][]*logpb.Job{}, known: map[*logpb.Job]*obstacle{}, unsealed: map[string]int{}}
 }
 
 // update returns the lanes that have lost one: a job was closed, a back-off has passed, or an operator asked
 // for a retry. Open rollups of the terms before since count as closed, unless this term has failed to seal them.
 func (o *obstacles) update(view *state.View, kind jobs.Kind, since uint64) (freed []string) {
-	o.updates++
+	o.updates, o.allUnsealed = o.updates+1, 0
+	clear(o.unsealed)
 	clock := jobs.Clock(view.Clock())
 	for _, job := range view.Jobs().Open() {
 		if job.Kind == kind && !jobs.IsOldRollup(job, since) {
@@ -40,7 +49,11 @@ func (o *obstacles) update(view *state.View, kind jobs.Kind, since uint64) (free
 		if setback.Job.Kind != kind {
 			continue
 		}
-		unsealed := setback.Term == since && jobs.IsOldRollup(setback.Job, since) && view.Jobs().Job(setback.Job.Id) != nil
+		unsealed := jobs.FailedToSeal(setback) && setback.Term == view.Position().Term && view.Jobs().Job(setback.Job.Id) != nil
+		if unsealed {
+			o.unsealed[jobs.Written(setback.Job)]++
+			o.allUnsealed++
+		}
 		if unsealed || view.Jobs().BacksOff(setback, view.Position().Term, clock) {
 			o.see(setback.Job)
 		}

@@ -214,9 +214,11 @@ func (p *Planner) takeTurn(k *kind, table string, now time.Duration) *turn {
 		t.taken = append(t.taken, job.Record)
 	}
 	k.queue.due.clear(table)
-	if (k.concerns(t.table) || len(t.lane.wide) > 0) && !p.view.Jobs().FrozenForUndo(table) {
+	switch {
+	case k.obstacles.clogs(table): // It is woken as those jobs close.
+	case (k.concerns(t.table) || len(t.lane.wide) > 0) && !p.view.Jobs().FrozenForUndo(table):
 		k.plan(t)
-	} else {
+	default:
 		t.lane.rollup, t.lane.passes, t.lane.suspect = rollupLane{}, nil, false
 	}
 	if len(t.lane.running)+len(t.lane.passes) == 0 && t.lane.rollup.blank() && !t.lane.suspect {

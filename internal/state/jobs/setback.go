@@ -152,3 +152,11 @@ func Brief(text string) string {
 func (v *Board) Failing(job *logpb.Job) bool {
 	return slices.ContainsFunc(v.setbacks, func(b *logpb.Setback) bool { return bytes.Equal(b.Job.Id, job.Id) })
 }
+
+// SealFailure begins the text of each error of a seal.
+const SealFailure = "seal "
+
+// FailedToSeal reports whether a failure is that of a seal, or ends with one.
+func FailedToSeal(b *logpb.Setback) bool {
+	return strings.HasPrefix(b.Failure, SealFailure) || strings.Contains(b.Failure, "\n"+SealFailure)
+}
