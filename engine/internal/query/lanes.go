@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewell-grid/keelson/engine/internal/tasks"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -23,6 +24,9 @@ var scanLanes = []scanLane{{2 * time.Millisecond, 32, 8}, {16 * time.Millisecond
 
 // scanPatience lets a dashboard ask for dozens of long reports at once.
 const scanPatience = 30 * time.Second
+
+// stalledAfter is longer than nearly any request to a sound bucket.
+const stalledAfter = 400 * time.Millisecond
 
 // lanes is a node's places and cores for queries.
 type lanes struct {
@@ -59,6 +63,8 @@ type seat struct {
 	scans atomic.Bool
 	// turns keeps a scan from having more turns in line than there are cores, so that each scan gets as many as another.
 	turns share
+	// worked is set by each turn of a scan, and cleared by its watch.
+	worked atomic.Bool
 
 	// lock guards the rest, and is held while the request waits for a place.
 	lock  share
@@ -68,6 +74,8 @@ type seat struct {
 	seated bool
 	// absent counts its waits for the results of other queries.
 	absent int
+	// watch is set once it has been let into a lane of scans.
+	watch *time.Timer
 }
 
 // admit waits for a place in the cheap lane.
@@ -103,8 +111,23 @@ func (s *seat) spend(ctx context.Context, cost time.Duration) error {
 	s.rise()
 	s.in = s.lanes.scanPlaces[lane]
 	err = s.in.takeWithin(ctx, s.lanes.limitsOf(lane))
-	s.seated = err == nil
+	if s.seated = err == nil; s.seated && s.watch == nil {
+		s.watch = tasks.After(stalledAfter, s.riseIfStalled)
+	}
 	return err
+}
+
+// riseIfStalled gives up the place of a scan that has had no use for the idle cores. Otherwise a few that wait for one
+// table's objects would shut out the scans of all others. It goes on with no place.
+func (s *seat) riseIfStalled() {
+	unlock, _ := s.lock.take(context.Background(), 1) // Only a context's end could fail it.
+	defer unlock()
+	if !s.worked.Swap(false) && s.lanes.scanCores.Backlog() == 0 {
+		s.rise()
+	}
+	if s.in != nil {
+		s.watch.Reset(stalledAfter)
+	}
 }
 
 // rise gives up the place. It needs the lock.
@@ -134,10 +157,14 @@ func (s *seat) aside(ctx context.Context, wait func() error) error {
 	return err
 }
 
-// quit leaves the lanes for good. Nothing else may use the seat meanwhile.
+// quit leaves the lanes for good. The request must have no read under way.
 func (s *seat) quit() {
+	unlock, _ := s.lock.take(context.Background(), 1)
+	defer unlock()
 	s.rise()
-	s.in = nil
+	if s.in = nil; s.watch != nil {
+		s.watch.Stop()
+	}
 }
 
 func (s *seat) share() model.Cores {
@@ -164,7 +191,9 @@ func (s *seat) Acquire(ctx context.Context) (func(), error) {
 		leave()
 		return nil, err
 	}
+	s.worked.Store(true)
 	return func() {
+		s.worked.Store(true)
 		release()
 		leave()
 	}, nil

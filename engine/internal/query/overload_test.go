@@ -88,6 +88,35 @@ func TestReportsThatAreLetInEndAndHoldUpNoRule(t *testing.T) {
 	}
 }
 
+func TestReportsThatWaitForOneTablesObjectsHoldUpNoOther(t *testing.T) {
+	const stalled, patience = 8, 25 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		n := newFakeNode()
+		n.Budget = budget.New(budget.Config{Role: model.Reader, Cores: 2})
+		n.MustLoad(t, "sick f=1 1", "sound f=1 1")
+		for i := range n.Files {
+			n.Files[i].Rows = uint64(2 * time.Second / pointCost)
+		}
+		sick := n.FilesOf("sick", model.AllTime())[0].Key
+		s := New(n, enginetest.ObjectsFunc(func(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+			if key == sick {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return n.GetRange(ctx, key, offset, length)
+		}))
+		var all sync.WaitGroup
+		for range stalled {
+			all.Go(func() { _, _ = askSlowly(s, "sick", 0, patience) })
+		}
+		time.Sleep(3 * time.Second)
+		if took, err := askSlowly(s, "sound", 0, patience); err != nil || took > time.Second {
+			t.Errorf("the sound table's report got %v after %v", err, took)
+		}
+		all.Wait()
+	})
+}
+
 func count(holds bool) int64 { return map[bool]int64{true: 1}[holds] }
 
 // askSlowly works on a table's one series for some time, in turns of a millisecond.

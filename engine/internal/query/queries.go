@@ -84,9 +84,9 @@ func New(c host.Catalog, objects model.Objects) *Service {
 		lanes: newLanes(resources), memory: resources.Memory(model.QueryMemory),
 		connections: newShare(int64(keelson.UploadsAtOnce())), small: smallQueryBytes,
 		streams: newShare(mostStreams), streamMemory: newShare(resources.Memory(model.QueryMemory).Size() * 3 / 4),
-		reads: newShare(resources.Memory(model.QueryMemory).Size() / 2), PartPoints: int(resources.Memory(model.QueryMemory).Size() / memoryPerPartPoint),
+		reads: newShare(resources.Memory(model.QueryMemory).Size() * 5 / 8), PartPoints: int(resources.Memory(model.QueryMemory).Size() / memoryPerPartPoint),
 	}
-	s.scanReads = s.reads.part(s.reads.size * 3 / 4)
+	s.scanReads = s.reads.part(s.memory.Size() / 2)
 	s.tidied.Store(new(time.Now()))
 	return s
 }
@@ -224,19 +224,17 @@ func (s *Snapshot) reserveAndAnswer(ctx context.Context, l listed, answer answer
 		return err
 	}
 	defer release()
-	reads, patience := s.service.reads, queryPatience
+	reads := s.service.reads
 	if l.large || s.seat.scans.Load() {
-		reads, patience = s.service.scanReads, scanPatience
+		reads = s.service.scanReads
 	}
-	inLine, cancel := cores.Patience(ctx, patience)
+	waiting, cancel := cores.Patience(ctx, queryPatience)
 	defer cancel()
-	leave, err := reads.take(inLine, memory)
+	leave, err := reads.take(waiting, memory)
 	if err != nil {
 		return err
 	}
 	defer leave()
-	waiting, cancel := cores.Patience(ctx, queryPatience)
-	defer cancel()
 	held, err := s.reserve(waiting, memory)
 	if err != nil {
 		return err
