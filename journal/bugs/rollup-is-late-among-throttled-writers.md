@@ -33,3 +33,5 @@ Refusals that come by chance can fall badly for any length of time, so no build 
 **Two marked seeds** of other scripts no longer miss, but nothing here aimed at them. In 150 seeds each, a store that fails six calls in ten cost no term, and throttling raised the requests at most 2.33 times, where 2.5 are allowed.
 
 Another seed of `TestOnlyNewTermsAddToTheLedgersPace` then wrote the ledger 217 times for 216. The pace let each term make 21 writes at once where 20 were meant, which left the script no margin. It now allows 20. The one write beyond that was not traced.
+
+The miss of the requests came back on another build, with 440 for 430, and the next redrew it again. In its trace the leader had no call get through for 1.5 s, twice and by chance, and four followers' trials of the gate failed. That looks just like a fault of the leader's, and no fix was tried.
