@@ -39,6 +39,8 @@ These are three runs of that command with each build, in turn. The later build h
 At 480, where both answer everything, a core gave 294, 312 and 339 answers a second before, and 333, 394 and 396 after. The rest of the gain comes from refusing the dear queries.
 At 2,400 the cheap lane alone is offered about 1,900 a second, which does not fit. The p99 of its answers is then 2.2 to 2.9 s, since a line must stand for 2 s to count as an overload.
 
+One run of the last build, on a busy machine and with no stretch of 480 before, answered 861 and 832, with 99.9 and 33% of those alerts in time.
+
 Each change has one run of its own case, before and after.
 
 | Change | Figure | Before | After |

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -16,6 +17,7 @@ import (
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/internal/budget"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/model"
@@ -89,10 +91,20 @@ func TestReportsThatAreLetInEndAndHoldUpNoRule(t *testing.T) {
 }
 
 func TestReportsThatWaitForOneTablesObjectsHoldUpNoOther(t *testing.T) {
+	if err := askBesideStalledReports(t, 0); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestReportsThatWaitForOneTablesObjectsLeaveMemoryForAnother(t *testing.T) {
+	known.Bug(t, askBesideStalledReports(t, 64<<20), "too busy to start")
+}
+
+func askBesideStalledReports(t *testing.T, heap int64) (wrong error) {
 	const stalled, patience = 8, 25 * time.Second
 	synctest.Test(t, func(t *testing.T) {
 		n := newFakeNode()
-		n.Budget = budget.New(budget.Config{Role: model.Reader, Cores: 2})
+		n.Budget = budget.New(budget.Config{Role: model.Reader, Cores: 2, Heap: heap})
 		n.MustLoad(t, "sick f=1 1", "sound f=1 1")
 		for i := range n.Files {
 			n.Files[i].Rows = uint64(2 * time.Second / pointCost)
@@ -111,10 +123,11 @@ func TestReportsThatWaitForOneTablesObjectsHoldUpNoOther(t *testing.T) {
 		}
 		time.Sleep(3 * time.Second)
 		if took, err := askSlowly(s, "sound", 0, patience); err != nil || took > time.Second {
-			t.Errorf("the sound table's report got %v after %v", err, took)
+			wrong = errors.Join(fmt.Errorf("the sound table's report failed or was late, after %v", took), err)
 		}
 		all.Wait()
 	})
+	return wrong
 }
 
 func count(holds bool) int64 { return map[bool]int64{true: 1}[holds] }
