@@ -201,3 +201,9 @@ Each file in [testers/](testers) is what one model found in an area that it had 
 - [The undo window](testers/undo.md): Does an undo lose a row, or bring back an erased one?
 - [Scoped tokens, values and specs](testers/scopes.md): Can one farm learn of another, and does a frozen leader set a value?
 - [Scoped tokens, a second time](testers/scopes-2.md): What can one farm still learn of another?
+- [The core with its defaults](testers/core-with-defaults.md): Does a tier stay exact through late points, orders and undos?
+- [Clients and queries](testers/clients-and-queries.md): Can one tenant change or slow another's answers?
+- [The upgrade and copies](testers/upgrade-and-copies.md): Does the finish mend every tier, and does a copy keep erased rows out?
+- [Turns and owed seals](testers/turns-and-owed-seals.md): Can the backstop make a storm, or an old term's upload take effect?
+- [Overload and lanes](testers/overload-and-lanes.md): Do the new paths give a wrong answer, or starve anybody?
+- [Moves and copies](testers/moves-and-copies.md): Does an announced move lose a commit that it claims?

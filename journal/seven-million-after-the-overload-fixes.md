@@ -20,3 +20,20 @@ The release collapsed in its first run. That run was also the only one to begin 
 What it shows is that the faults no longer leave more writers folding: the leader's peak is two fifths lower, and a point costs after them about what it did before.
 
 A crash was meant to cost nothing more, and a delete through one took about 290 ms longer in every pair.
+
+## A slowdown
+
+`keelson bench slowdown --realistic --writers 5 --feed C --gateways 500 --window 10s,30s --windows 3 --queries 200 --rate 20 --files 0 --patience 40s` then ran in turn on ad291e16 and 9012178c, with the new harness for both.
+That is the full load of the machine, where the aim of 10 s is for 70% of it. **Three of the six runs were cut off at 200 s and gave no figure: two of the new build, and one of the release.**
+The machine's host withheld cores during those, and nothing shows whether they had collapsed. No answer was wrong in the others.
+
+| Run, in order | Seconds of cores withheld | Normal again | Writers' cores: before; after | Their memory in GiB | Write p99 | Terms |
+|---|---|---|---|---|---|---|
+| ad291e16 | 210 | 34 s, with 3 windows never whole | 18.8; 19.8 | 67; 63 | 51 s | 3 |
+| 9012178c | 140 | Cut off | | | | |
+| ad291e16 | 1,185 | Cut off | | | | |
+| 9012178c | 475 | Cut off | | | | |
+| ad291e16 | 22 | Not within the 40 s that are watched | 9.5; 19.7 | 40; 89 | 22 s | 0 |
+| 9012178c | 19 | 17 s | 9.6; 12.2 | 21; 27 | 13 s | 0 |
+
+So the one quiet pair shows the loop weakened and the aim missed. It needs a longer limit, and the load that the aim names.

@@ -6,10 +6,12 @@
 
 **Cause.** Any delete after a drop was taken for that of a later table, though nothing had been written since. And the record assumed that a later copy had repeated every delete.
 
-**Fix.** A delete is left out only if it is shown to have met rows from after the drop: rows that it has removed once the drop was final, or until it has finished, a live file within its time from between the two. A copy that leaves one out is recorded as one that may have deleted rows.
+**Fix.** A delete is left out only if it is shown to have met rows from after the drop: rows that it has removed once the drop was final, or from when it is final until it has finished, a live file within its time from between the two. A copy that leaves one out is recorded as one that may have deleted rows.
 
 The first fix took any new file for that evidence. A second tester wrote one point at another time, and the erased rows came back.
 
-**Cost.** If the later table's files have all been merged since a delete that is still hidden, that delete is repeated. The copy says so, and `--undo` leaves it out.
+So they did with a point of another turbine within the time of a delete that could still be undone. Such a delete has counted no row, so it is now always repeated.
 
-**Test.** `TestACopyRepeatsADeleteFromANamesakeOnlyIfThatMayHaveItsRows` and `TestACopyRepeatsAHiddenDeleteUnderAHiddenDropUnlessItMetNewRows`.
+**Cost.** For its undo window, a delete that was meant for a later table of the name is repeated too, as in the release. The copy says so, and `--undo` leaves it out. To tell the two apart would take a read of that table's files. `TestACopyRepeatsNoHiddenDeleteOfANamesake` is expected to fail.
+
+**Test.** `TestACopyRepeatsADeleteFromANamesakeOnlyIfThatMayHaveItsRows` and `TestACopyRepeatsAHiddenDeleteAfterADrop`.

@@ -152,6 +152,9 @@ func (s Source) isOfNamesake(now *state.View, erasure *logpb.Erasure, ended map[
 // metNewRows reports whether a delete is shown to have found rows that came after a drop. Otherwise it was meant for the dropped ones.
 func metNewRows(now *state.View, erasure *logpb.Erasure, part *logpb.Erasure_Part, drop *logpb.RowDelete) bool {
 	d := erasure.Delete
+	if tables.IsRevocable(d) { // It has counted no row yet, and will not for days.
+		return false
+	}
 	if tables.FinalIndex(drop) < d.Index && (part.Rows > 0 || erasure.Finished != 0) {
 		return part.Rows > 0
 	}
