@@ -197,6 +197,12 @@ func (c *Core) aliveSince(p *peer, since time.Duration) bool {
 	return time.Duration(p.answer(c.Boot).GetEcho()) > since
 }
 
+// isHeardByLeader reports whether another writer leads, and has lately taken this process for its id.
+func (c *Core) isHeardByLeader() bool {
+	leader := c.leader()
+	return leader.present() && leader.answer(c.Boot) != nil && c.awake-leader.pulsed < timers.Presence
+}
+
 // objectionTo says why a peer may not be in the cluster. A name is taken only by a writer that has
 // lived since the peer appeared, since the peer may be that writer's successor.
 func (c *Core) objectionTo(p *peer) peerpb.Objection {

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/internal/timers"
@@ -126,4 +127,22 @@ func TestAnOldCopyOfASoleWriterDoesNotKeepItOut(t *testing.T) {
 			s.Commit(original).Succeeds(time.Second)
 		})
 	}
+}
+
+// A stall can leave the leader with one process and another voter with the other, and each then objects to its rival.
+func TestTheProcessThatTheLeaderHearsOutlastsAnotherVotersObjection(t *testing.T) {
+	s, leader, f := start(t, writers(3))
+	objection := &peerpb.Pulse{YourBoot: f[0].Sender().Boot, Objection: peerpb.Objection_OBJECTION_DUPLICATE}
+	objectFor := func(from *sim.Node) {
+		for range 50 {
+			if f[0].Up() {
+				f[0].Deliver(from.Sender(), objection)
+			}
+			s.Run(100 * ms)
+		}
+	}
+	objectFor(f[1])
+	equal(t, "it runs on after a follower's objection", f[0].Up(), true)
+	objectFor(leader)
+	equal(t, "it runs on after the leader's", f[0].Up(), false)
 }
