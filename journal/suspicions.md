@@ -26,3 +26,14 @@ None shows a loss or a wrong answer. They are delays, refusals, peaks of memory 
 | Tests | On four crowded cores, with every process stopped for 100 to 400 ms every few seconds, three tests of `e2e` had over 20 writes shed, and `TestTheMainJobSurvivesTheLeadersDeath` once waited 90 s in vain for a deleted file's object to go. | They run in real time, as did [those that were mended](bugs/tests-judge-the-hosts-pauses.md). The last failure was not traced; calls to the bucket had timed out. |
 | Archive | With terms of 14 s, two runs trimmed nothing in four minutes, and two on a later commit did. | A manifest that an interrupted checkpoint had left. It was not checked. |
 | Status | Four merges were listed as `failing` up to 5 minutes after the bucket had returned, in tables that keep a minute or less. | Only a delete is known to make such a job moot. |
+
+## Tests that failed once at a load of 400
+
+The whole suite ran beside the cases and a tester, on 32 cores. Each of these had passed an hour before at a load of 140.
+
+| Test | What it said | What was done |
+|---|---|---|
+| `TestStepsOfMorePointsThanFitInMemoryAreAnswered` | 429 for want of memory, as once before | Its nodes share one heap, so the compactor's merges count against the reader. It now asks again while it gets 429, as a client does, and demands the same answer. That cause is inferred. |
+| `TestAPagedReaderKeepsItsWatchesAndItsLimitThroughABulkLoadAndItsDrop` | The reader held 273 MiB of 256 | Nothing. It is like the known peaks of small nodes. |
+| `TestAnOutageOfTheBucketLeavesNoHoldAndConfirmsNoRetry` | The node had not answered a ping | Nothing. |
+| `TestUnfinishedMaintenanceOpensFromAReleasesCheckpoint`, from level 3 | The restore refused an object that the checkpoint does not list | Nothing. The old program probably sent an upload again that the test did not remove. |

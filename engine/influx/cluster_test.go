@@ -137,7 +137,11 @@ func (s server) askNearest(statement string) client.InfluxResult {
 // askWith takes headers as send does.
 func (s server) askWith(statement string, headers ...string) client.InfluxResult {
 	s.t.Helper()
-	r := s.send(http.MethodPost, "/query?db=grid&epoch=ms", "q="+url.QueryEscape(statement), headers...)
+	return s.resultOf(statement, s.send(http.MethodPost, "/query?db=grid&epoch=ms", "q="+url.QueryEscape(statement), headers...))
+}
+
+func (s server) resultOf(statement string, r reply) client.InfluxResult {
+	s.t.Helper()
 	var body struct{ Results []client.InfluxResult }
 	decoder := json.NewDecoder(strings.NewReader(r.body))
 	decoder.UseNumber()

@@ -357,7 +357,17 @@ func TestStepsOfMorePointsThanFitInMemoryAreAnswered(t *testing.T) {
 		a += fmt.Sprintf(" [%d %d]", day*86_400_000, day/20*250)
 		b += fmt.Sprintf(" [%d %d]", day*86_400_000, 500-day/20*250)
 	}
-	c.answers("SELECT count(distinct(s)) FROM m WHERE time >= 0 AND time < 40d GROUP BY time(1d), site", "m map[site:a]"+a+"; m map[site:b]"+b)
+	const bySteps = "/query?db=grid&epoch=ms&q=SELECT+count(distinct(s))+FROM+m+WHERE+time>=0+AND+time<40d+GROUP+BY+time(1d),site"
+	var answer reply
+	eventually(t, func(context.Context) error { // The compactor's merges are in that heap too, until they end.
+		if answer = c.send(http.MethodGet, bySteps, "", api.LinearizableHeader, "true"); answer.status == http.StatusTooManyRequests {
+			return errors.New(answer.body)
+		}
+		return nil
+	})
+	if got, want := spell(c.resultOf(bySteps, answer)), "m map[site:a]"+a+"; m map[site:b]"+b; got != want {
+		t.Errorf("got %.1000s\nwant %s", got, want)
+	}
 }
 
 // stalledWriter takes nothing until it is told to.

@@ -35,3 +35,5 @@ Refusals that come by chance can fall badly for any length of time, so no build 
 Another seed of `TestOnlyNewTermsAddToTheLedgersPace` then wrote the ledger 217 times for 216. The pace let each term make 21 writes at once where 20 were meant, which left the script no margin. It now allows 20. The one write beyond that was not traced.
 
 The miss of the requests came back on another build, with 440 for 430, and the next redrew it again. In its trace the leader had no call get through for 1.5 s, twice and by chance, and four followers' trials of the gate failed. That looks just like a fault of the leader's, and no fix was tried.
+
+**Not all of it is gone.** A tester pointed out that the strict script's few seeds would miss a bug of one in a hundred. The first 200 seeds were then played on the final build, and one was late. So the wide search is an expected failure again, beside the bound on the share. That seed has not been traced.

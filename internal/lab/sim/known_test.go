@@ -83,6 +83,25 @@ func TestARollupIsNotLateBehindAFaultyLeaderOnASlowBucket(t *testing.T) {
 	known.Bug(t, overdue("on a bucket that throttles too, a rollup was due", throttled...), "a rollup was due")
 }
 
+// rollupGapAmongTheThrottled returns how long a rollup was due, when the bucket refuses a bare majority three requests in
+// ten and its leader nine.
+func rollupGapAmongTheThrottled(t *testing.T, seed uint64) time.Duration {
+	return rollupGapBehind(t, seed, func(n *Node) { n.BucketThrottle = 0.3 }, func(n *Node) { n.BucketThrottle = 0.9 })
+}
+
+// About one seed in two hundred is late. So many are searched that none is by luck.
+func TestARollupIsNeverLateBehindAThrottledLeaderOfThrottledWriters(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	var gaps [1536]time.Duration
+	for from := 0; from < len(gaps) && slices.Max(gaps[:]) <= leadWithin; from += seedsAtOnce {
+		sideBySide(t, from, seedsAtOnce, func(t *testing.T, seed uint64) { gaps[seed] = rollupGapAmongTheThrottled(t, seed) })
+	}
+	known.Bug(t, overdue("a rollup was due", gaps[:]...), "a rollup was due")
+}
+
+const seedsAtOnce = 32
+
 // The followers' links are full too, which probably hides that they are quicker. Only some seeds are late.
 func TestALeaderWithANarrowUplinkGivesWayInTimeOnAFullLink(t *testing.T) {
 	need.Long(t)

@@ -8,3 +8,8 @@ func TestAStarvedHostRarelyCostsAFurtherTerm(t *testing.T) {
 		return s.starveTheHost(s.withPolicies())
 	})
 }
+
+// The rollup is late in about one seed in two hundred, which is an open bug.
+func TestALeaderThatIsThrottledMoreThanTheOthersMostlyGivesWayInTime(t *testing.T) {
+	Rarely(t, 0.01, func(t *testing.T, seed uint64) bool { return rollupGapAmongTheThrottled(t, seed) > leadWithin })
+}
