@@ -41,6 +41,8 @@ func (c *Cluster) readDirectory(name string) (*node.Remains, io.Closer, error) {
 type survival struct {
 	// held is, by name, the last saved entry that each sound disk has made durable.
 	held map[string]uint64
+	// owed is the last of those that a restore must have.
+	owed uint64
 	// confirmed is the last entry that a client has been told of, or zero if an old disk may have forgotten it.
 	confirmed uint64
 }
@@ -48,16 +50,16 @@ type survival struct {
 func (c *Cluster) survival() survival {
 	h := &c.history
 	s := survival{held: map[string]uint64{}, confirmed: h.confirmed}
-	last := h.last()
+	s.owed = h.last()
 	if h.fenced { // An earlier attempt has ended the epoch. What was saved since is owed only if it was confirmed.
-		last = min(last, max(h.savedAtFence, h.confirmed))
+		s.owed = min(s.owed, max(h.savedAtFence, h.confirmed))
 	}
 	for _, n := range c.Nodes {
 		if n.disk.rolledBack {
 			s.confirmed = 0
 		}
 		id := n.storedID()
-		for index := last; index > h.archived.Last.Index && id != 0 && !n.disk.struck && s.held[n.Name] == 0; index-- {
+		for index := h.last(); index > h.archived.Last.Index && id != 0 && !n.disk.struck && s.held[n.Name] == 0; index-- {
 			if slices.Contains(h.holders[h.entries[index-1].view.Position()], id) {
 				s.held[n.Name] = index
 			}
@@ -73,7 +75,7 @@ func (c *Cluster) checkSurvivors(report *past.Report, before survival) {
 	}
 	for _, writer := range report.Writers {
 		gave := writer.Account == past.Stopped || writer.Account == past.Answered
-		if held := before.held[writer.Name]; gave && held > report.Source.Index && !c.isPassedOverAsHalted(report, writer.Name, held) {
+		if held := before.held[writer.Name]; gave && min(held, before.owed) > report.Source.Index && !c.isPassedOverAsHalted(report, writer.Name, held) {
 			c.violate(Restored, "a restore ends at %d, and %s, which has %s, held entry %d", report.Source.Index, writer.Name, writer.Account, held)
 		}
 		if writer.Account == past.Answered {
