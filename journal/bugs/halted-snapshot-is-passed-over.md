@@ -10,4 +10,4 @@
 
 **The check.** The release's simulator lets a restore do this if it says so, and it tells such a writer by the last entry that it holds. A later change, which owes nothing that was saved unconfirmed after a fence, had cut that entry back to before the halt, so this seed failed. The two are now kept apart, and the allowance is the release's again.
 
-No test shows the bug yet.
+**Test.** `TestARestoreKeepsTheCommitsOfWritersThatAnEarlierOneHasHalted` is expected to fail. There the second restore ends at entry 20, and 234 was confirmed.
