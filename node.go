@@ -136,7 +136,6 @@ func (n *Node) assemble(member node.Config, credentials *identity.Credentials) (
 	}
 	if c.Role == model.Writer {
 		n.quota.Quota, n.quota.Committed = c.BucketQuota, n.newlyCommitted()
-		n.keepBallast()
 	}
 	n.service = service.New(service.Config{
 		Budget: n.budget, Replica: n.replica, Consensus: n.consensus, Stir: n.consensus.Stir, Pager: n.consensus.Pager(), Objects: n.Objects(),

@@ -16,7 +16,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
-	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket/buckettest"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -67,68 +66,25 @@ func TestRetentionGoesOnInAFullBucket(t *testing.T) {
 func TestRetentionMakesRoomUnderAStatedQuota(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
+	const quota = 8 << 20
 	c := start(t, local.Config{Writers: 3, Flags: []string{"--bucket-quota", "8MiB", "--delete-grace", "1s"}})
-	c.fillAndExpire("quota")
-}
-
-// The store counts bytes, and is a little over its quota once it has a piece of ballast.
-func TestRetentionMakesRoomInABucketThatHasFilled(t *testing.T) {
-	need.Long(t)
-	t.Parallel()
-	config := local.Config{Writers: 3, Flags: []string{"--delete-grace", "1s"}}
-	rig := fault.Attach(&config, fault.Layers{Bucket: true})
-	t.Cleanup(rig.Close)
-	c := start(t, config)
-	store := c.objects()
-	var quota atomic.Int64
-	c.eventually("a writer has laid ballast", func(ctx context.Context) error {
-		held, ballast := bytesIn(ctx, store)
-		if quota.Store(held - 256<<10); !ballast {
-			return errors.Join(c.postNoise(ctx, hoursAgo(time.Duration(1000+held>>10)), 4<<20), errors.New("there is none"))
+	post := func(ctx context.Context, at time.Time, bytes int) error {
+		var lines []byte
+		for len(lines) < bytes {
+			lines = fmt.Appendf(lines, "wind note=%q %d\n", rand.Text(), at.UnixNano()+int64(len(lines)))
 		}
-		return nil
-	})
-	rig.Bucket.Inject(fault.BucketFault{Effect: fault.Reject, Status: http.StatusInsufficientStorage, Match: func(r fault.Request) bool {
-		if r.Method != http.MethodPut {
-			return false
-		}
-		held, _ := bytesIn(t.Context(), store)
-		return held+int64(len(r.Body)) > quota.Load()
-	}})
-	c.fillAndExpire("kept in reserve")
-}
-
-func bytesIn(ctx context.Context, store bucket.Store) (held int64, ballast bool) {
-	for o, err := range bucket.Objects(ctx, store, "") {
-		if err != nil {
-			break
-		}
-		held, ballast = held+o.Size, ballast || strings.Contains(o.Key, "/ballast/")
+		return c.postLines(ctx, c.leader(), string(lines))
 	}
-	return held, ballast
-}
-
-// postNoise writes so many bytes of text that does not compress.
-func (c cluster) postNoise(ctx context.Context, at time.Time, bytes int) error {
-	var lines []byte
-	for len(lines) < bytes {
-		lines = fmt.Appendf(lines, "wind note=%q %d\n", rand.Text(), at.UnixNano()+int64(len(lines)))
-	}
-	return c.postLines(ctx, c.leader(), string(lines))
-}
-
-// fillAndExpire writes old points until they are refused with some words, and then has a retention make room.
-func (c cluster) fillAndExpire(refusal string) {
 	var month time.Duration
 	c.eventually("points are refused", func(ctx context.Context) error {
 		month++ // Each write has its own, so none is merged.
-		if err := c.postNoise(ctx, hoursAgo(month*32*24), 1<<20); err == nil || !strings.Contains(err.Error(), refusal) {
+		if err := post(ctx, hoursAgo(month*32*24), quota/8); err == nil || !strings.Contains(err.Error(), "quota") {
 			return fmt.Errorf("a write got %w", err)
 		}
 		return c.try("status").is(3, "No point is written")
 	})
 	c.keelson("policy", "retention", "wind", "10d", "--yes")
-	c.eventually("points are saved again", func(ctx context.Context) error { return c.postNoise(ctx, time.Now(), 1) })
+	c.eventually("points are saved again", func(ctx context.Context) error { return post(ctx, time.Now(), 1) })
 	c.eventually("status is green", func(context.Context) error { return c.try("status").is(0) })
 }
 

@@ -20,7 +20,7 @@ It was weighed once more after the undo's deadline had become a promise, and tha
 A full bucket takes no segment. In one history the shorter retention was meant, and the objects must go. In the other it was a slip, the quota is raised a day later, and the undo must find them. The writers see the same in both.
 Only a new kind of order, which gives up its undo and the fence against a restore, could tell them apart. Nothing was built.
 
-A ballast [has since been built](bugs/full-bucket-frees-nothing.md).
+A ballast [has since been built, and undone](bugs/full-bucket-frees-nothing.md).
 
 ### A stated quota
 

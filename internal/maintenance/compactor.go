@@ -16,7 +16,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/state/spans"
 	"github.com/tidewell-grid/keelson/internal/state/tables"
-	"github.com/tidewell-grid/keelson/internal/storage/quota"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -166,9 +165,6 @@ func (c *compactor) startMerge(ctx context.Context, p period, w *watch) (files i
 		return 0
 	}
 	view := c.Replica.View()
-	if view.Value(quota.FullKey).Version != 0 {
-		return 0
-	}
 	for o := range partsOf(view, p, w.from, c.owns) {
 		merge := c.pick(view, o)
 		if len(merge.Inputs) == 0 {

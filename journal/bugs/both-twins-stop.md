@@ -6,4 +6,6 @@
 
 **Fix.** A process that the leader hears takes no other writer's objection. The leader hears one at a time, so the other stops.
 
+**Cost.** While the other process reaches a follower and not the leader, neither stops. They count as one lost disk until it does.
+
 **Test.** `TestTheProcessThatTheLeaderHearsOutlastsAnotherVotersObjection`.

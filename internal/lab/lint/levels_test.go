@@ -26,7 +26,7 @@ var mayCompareLevels = []string{
 	// Where a command is made.
 	"internal/server/admin/deletes.go", "internal/server/admin/old_data.go", "internal/maintenance/copies.go", "internal/maintenance/worker.go",
 	"internal/maintenance/addition.go", "internal/server/admin/patterns.go", "internal/server/admin/policies.go",
-	"internal/maintenance/takeover.go", "internal/maintenance/lease.go", "ballast.go", "internal/maintenance/erasures.go", "internal/maintenance/originals.go",
+	"internal/maintenance/takeover.go", "internal/maintenance/lease.go", "internal/maintenance/erasures.go", "internal/maintenance/originals.go",
 	"internal/cluster/voter/time.go", "internal/server/admin/undo.go", "internal/server/admin/impact.go", "internal/server/admin/backup.go",
 	"internal/server/admin/copy.go",
 	// Where a file or an object is made.

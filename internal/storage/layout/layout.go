@@ -17,7 +17,7 @@
 //	_keelson/standbys/NAME               how far the mirror of a standby has come
 //	_keelson/standbys/.promoted          the standby that was promoted while this bucket was out of reach
 //	_keelson/seals/DIGEST                the checksums of an adopted file; see model.Companion
-//	_keelson/probe/...                   scratch objects of the check of the store, and the ballast of package quota
+//	_keelson/probe/...                   scratch objects of the check of the store
 package layout
 
 import (

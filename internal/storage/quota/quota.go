@@ -1,12 +1,11 @@
 // Package quota keeps a database's uploads from filling a bucket.
 //
 // A full bucket takes no intent to delete, so retention could not make room in it. Uploads therefore stop while a
-// tenth is still free for the log, the checkpoints and maintenance. If no quota is stated, a Ballast keeps that room.
+// tenth is still free for the log, the checkpoints and maintenance.
 package quota
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -29,8 +28,6 @@ type Meter struct {
 	Quota int64
 	// Committed returns the bytes of the files that all nodes have added since it was last called. It has one caller at a time.
 	Committed func() int64
-	// Held, unless it is nil, reports whether the Ballast is spent.
-	Held func() bool
 
 	mu sync.Mutex
 	// listed is what the store held by the last count, which began when total was atListing.
@@ -81,17 +78,15 @@ func (m *Meter) recount(ctx context.Context, store bucket.Store) error {
 
 // Admit counts the upload of one of the database's files, or says why there is no room for it.
 func (m *Meter) Admit(bytes int) error {
-	if m.Held != nil && m.Held() {
-		return errors.New("the bucket is full, and the room that was kept in reserve is needed for deleting")
+	if m.Quota == 0 {
+		return nil
 	}
 	const mib = 1 << 20
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.Quota > 0 {
-		m.total.committed += m.Committed()
-		if held := m.listed + m.total.since(m.atListing); held >= m.Quota/10*9 {
-			return fmt.Errorf("the bucket holds %.1f MiB, which is nine tenths or more of its quota of %.1f MiB", float64(held)/mib, float64(m.Quota)/mib)
-		}
+	m.total.committed += m.Committed()
+	if held := m.listed + m.total.since(m.atListing); held >= m.Quota/10*9 {
+		return fmt.Errorf("the bucket holds %.1f MiB, which is nine tenths or more of its quota of %.1f MiB", float64(held)/mib, float64(m.Quota)/mib)
 	}
 	m.total.uploaded += int64(bytes)
 	return nil
@@ -99,10 +94,3 @@ func (m *Meter) Admit(bytes int) error {
 
 // Full returns an error while no more of the database's files may be uploaded.
 func (m *Meter) Full() error { return m.Admit(0) }
-
-// Uploaded returns the bytes that it has admitted.
-func (m *Meter) Uploaded() int64 {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.total.uploaded
-}
